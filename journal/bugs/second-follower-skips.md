@@ -6,9 +6,9 @@
 
 **The cause.** A client kept one cluster ID for each collection. Any page overwrote it, and any `OUT_OF_RANGE` erased it, so a plain retry passed too. Java's `changes` did not carry the ID from page to page either.
 
-**The fix.** The ID is never erased or replaced. Once a second cluster has given the collection's changes, every cluster refuses a bare revision of it. `changes` now takes the cluster's ID, as `followChanges` does.
+**The fix.** The ID is never erased or replaced. Once a second cluster has given the collection's changes, every cluster refuses a bare revision of it, except that of a follower which has begun anew. `changes` now takes the cluster's ID, as `followChanges` does.
 Remembering which revisions came from which cluster was considered. Two clusters give out the same numbers, so it would still guess.
 
-**Cost.** A client that has outlived its cluster must give `clusterId()` with the revision of its new scan, or be made anew.
+**Cost.** At first there was no exception, which [broke the manual's recovery](follower-never-recovers.md).
 
 **Test.** `ReplacedClusterTest`, `scripted.test.ts` and `test_replaced_cluster.py`. All failed before.

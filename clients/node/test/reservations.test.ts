@@ -71,6 +71,12 @@ async function check(seed: number, verbs: string[]): Promise<void> {
       const text = await tx.read("c", key);
       if (typeof text === "string") {
         attempt(() => tx.put("c", key, text, { ttlMs: 60_000 }), 0n);
+        const [, amount, , lane] = text.split(" ");
+        const onExpiry = [{ collection: "c", key: lane!, delta: BigInt(amount!) }];
+        const part = draft.part("c", key);
+        if (part.valueAfter(key, part.actions.get(key)) === text) {
+          attempt(() => tx.put("c", key, text, { ttlMs: 60_000, onExpiry }), 0n);
+        }
       }
     }
   };
@@ -96,10 +102,12 @@ for (const [promise, ...verbs] of [
   });
 }
 
-test("an extension keeps the add on expiry", async () => {
-  const { tx, lastAdds } = newFunction(1);
-  tx.put("c", "h0", (await tx.read("c", "h0"))!, { ttlMs: 60_000 });
-  assert.deepEqual(lastAdds(), ["c/a+2"]);
+test("an extension without its add is told what to write", async () => {
+  const { tx, draft } = newFunction(1);
+  const text = (await tx.read("c", "h0"))!;
+  const before = draft.build();
+  assert.throws(() => tx.put("c", "h0", text, { ttlMs: 60_000 }), /collection: "c", key: "a", delta: 2n/);
+  assert.deepEqual(draft.build(), before);
 });
 
 test("text alone credits no counter", async () => {

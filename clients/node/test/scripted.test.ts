@@ -36,6 +36,8 @@ function replaceable(t: TestContext): Promise<Landfall> {
       case "scan":
         cluster = "new";
         return { scan: { revision: 3 } };
+      case "read":
+        return { read: { revision: 3 } };
       case "cut":
         return {
           cut: { cursor: cluster, time: "2027-01-01T00:00:00Z", collections: [{ collection: "c", through: 5 }] },
@@ -61,6 +63,19 @@ test("a bare revision of another cluster is refused however often it is given, a
   assert.equal((await landfall.changes("c").next()).value.revision, 1n);
   await refused(landfall.followChanges("c", 2n).next());
   assert.equal((await landfall.changes("c", 2n, "new").next()).value.revision, 3n);
+});
+
+test("a refused follower goes on from a new revision, and no other does", async (t) => {
+  const landfall = await replaceable(t);
+  await landfall.changes("c", 2n).next();
+  await landfall.scan("c").next();
+  await landfall.read("c", []);
+  await refused(landfall.followChanges("c", 3n).next());
+  const { revision } = await landfall.read("c", []);
+  await refused(landfall.followChanges("c", 2n).next());
+  assert.equal((await landfall.followChanges("c", revision).next()).value.revision, 4n);
+  assert.equal((await landfall.followChanges("c", 4n).next()).value.revision, 5n);
+  await Promise.all([2n, 3n, 4n].map((stale) => refused(landfall.followChanges("c", stale).next())));
 });
 
 test("a snapshot is of one cluster", async (t) => {

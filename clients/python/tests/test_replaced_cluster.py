@@ -20,6 +20,8 @@ class ReplacedClusterTest(unittest.TestCase):
             case "scan":
                 self.cluster = "new"
                 return {"scan": {"revision": 3}}
+            case "read":
+                return {"read": {"revision": 3}}
             case "cut":
                 return {"cut": {"cursor": self.cluster, "collections": [{"collection": "c", "through": 5}]}}
             case "changes" if call.changes.cluster in ("", self.cluster):
@@ -41,6 +43,28 @@ class ReplacedClusterTest(unittest.TestCase):
         self.assert_refused(next, self.landfall.follow_changes("c", 2))
         self.assert_refused(next, begun)
         self.assertEqual(len(list(self.landfall.changes("c", 2, cluster_id="new"))), 3)
+
+    def test_a_refused_follower_goes_on_from_a_new_revision_and_no_other_does(self):
+        next(self.landfall.changes("c", 2))
+        for cluster in ("new", "third"):
+            self.cluster = cluster
+            self.landfall.read("c", [])
+            self.assert_refused(next, self.landfall.follow_changes("c", 3))
+            revision = self.landfall.read("c", []).revision
+            self.assert_refused(next, self.landfall.follow_changes("c", 2))
+            self.assertEqual(next(self.landfall.follow_changes("c", revision)).revision, 4)
+            self.assertEqual(next(self.landfall.follow_changes("c", 4)).revision, 5)
+            for stale in (2, 3, 4):
+                self.assert_refused(next, self.landfall.follow_changes("c", stale))
+
+    @unittest.expectedFailure
+    def test_an_old_revision_is_refused_though_it_equals_a_new_starting_point(self):
+        """The known issue "Two clusters' revisions can be the same number"."""
+        old = next(self.landfall.changes("c", 2)).revision
+        self.cluster = "new"
+        self.assert_refused(next, self.landfall.follow_changes("c", 2))
+        self.landfall.read("c", [])
+        self.assert_refused(next, self.landfall.follow_changes("c", old))
 
     def test_a_snapshot_is_of_one_cluster(self):
         self.assert_refused(self.landfall.snapshot, ["c"])

@@ -71,6 +71,9 @@ class Function:
             await tx.release("c", key)
         elif isinstance(text := await tx.read("c", key), str):
             self.attempt(lambda: tx.put("c", key, text, ttl=60), 0)
+            _, amount, _, lane = text.split()
+            if tx._known("c", key) == text:
+                self.attempt(lambda: tx.put("c", key, text, ttl=60, on_expiry=[("c", lane, int(amount))]), 0)
 
     async def run(self, verbs):
         steps = (self.step(self.random.choice(verbs)) for _ in range(8))
@@ -98,11 +101,12 @@ class ReservationsTest(unittest.IsolatedAsyncioTestCase):
     async def test_all_of_them_together_with_extensions(self):
         await self.check("reserve", "redo", "confirm", "release", "extend")
 
-    async def test_an_extension_keeps_the_add_on_expiry(self):
+    async def test_an_extension_without_its_add_is_told_what_to_write(self):
         tx = Function(0).tx
-        tx.put("c", "h0", await tx.read("c", "h0"), ttl=60)
-        add = pb.ExpiryAdd(collection="c", key="a", delta=2)
-        self.assertEqual(list(parts_of(tx)[0].actions[-1].put.on_expiry), [add])
+        text = await tx.read("c", "h0")
+        before = parts_of(tx)
+        self.assertRaisesRegex(ValueError, r"on_expiry=\[\('c', 'a', 2\)\]", tx.put, "c", "h0", text, ttl=60)
+        self.assertEqual(parts_of(tx), before)
 
     async def test_text_alone_credits_no_counter(self):
         tx = Function(0).tx

@@ -1,5 +1,6 @@
 """What each call of `Landfall` and `AsyncLandfall` does. A stream is given as pages, which those two take apart."""
 
+import contextlib
 import copy
 import dataclasses
 import weakref
@@ -8,10 +9,12 @@ from time import monotonic
 from typing import TypeAlias, TypeVar
 
 from landfall._attempts import Attempts, TxT
+from landfall._change_source import ChangeSource
 from landfall._clock import ClusterClock
 from landfall._credentials import Credentials, File, Token
 from landfall._cuts import Landed, Range, Resolved, Snapshot, event_of, take_snapshot
 from landfall._draft import Draft, encode
+from landfall._errors import Code, LandfallError
 from landfall._ledger import Ledger, shortened
 from landfall._nodes import Nodes
 from landfall._outcomes import Fate, FollowedPartial, Outcome, Partial, fate_of, outcome_of
@@ -40,8 +43,6 @@ _FOLLOW_WAIT_SECONDS = 1
 _FIRST_PAGE = 1000
 # A reader who has gone past the first page probably wants it all.
 _LATER_PAGES = 10_000
-# Sent as the source of a revision that could be from either of two clusters, so that each refuses it.
-_SEVERAL_CLUSTERS = "(several)"
 
 
 class BaseClient:
@@ -75,8 +76,8 @@ class BaseClient:
         self._settings = Settings(deadline, patience, hold, timeout, atomic)
         self._nodes = Nodes(nodes, Credentials(ca_file, token), self._mailboxes(), discovery)
         self._clock = ClusterClock(self._nodes)
-        # By collection, the ID of the cluster that has given its changes.
-        self._change_sources: dict[str, str] = {}
+        # By collection, once its changes have been read.
+        self._change_sources: dict[str, ChangeSource] = {}
         # The sessions' threads would otherwise outlive a client that is dropped unclosed.
         weakref.finalize(self._clock, self._nodes.close)
 
@@ -103,7 +104,11 @@ class BaseClient:
 
     async def _read(self, collection: str, keys: Iterable[str]) -> Reading:
         request = pb.ReadRequest(collection=require_text("The collection", collection), keys=require_keys(keys))
+        source = None if request.keys else self._change_sources.get(request.collection)
+        replacement = source.replacement if source else ""
         read = (await self._call(pb.Call(read=request))).read
+        if source and replacement:
+            source.on_starting_point(read.revision, replacement)
         return Reading(read.revision, entries_of(read.entries))
 
     async def _scan(
@@ -132,20 +137,33 @@ class BaseClient:
         call.changes.after = require_revision(after)
         call.changes.wait.seconds = _FOLLOW_WAIT_SECONDS if follow else 0
         call.changes.following = follow
-        # A revision is only a number, so it may be from any cluster that has given this collection's changes.
-        source = self._change_sources.get(collection, "") if after else ""
-        call.changes.cluster = require_text("The cluster's ID", cluster_id) or source
+        source = self._change_sources.get(collection)
+        implied = source.cluster_of(after) if source and after else ""
+        call.changes.cluster = require_text("The cluster's ID", cluster_id) or implied
         while True:
-            page = (await self._call(call)).changes
+            page = await self._page_of_changes(call)
             call.changes.cluster = page.cluster
-            if self._change_sources.setdefault(collection, page.cluster) != page.cluster:
-                self._change_sources[collection] = _SEVERAL_CLUSTERS
             if page.changes:
                 call.changes.after = page.changes[-1].revision
                 call.changes.limit = _LATER_PAGES
                 yield [change_of(change) for change in page.changes]
             if not follow and call.changes.after >= page.revision:
                 return
+
+    async def _page_of_changes(self, call: pb.Call) -> pb.ChangesResponse:
+        collection, after = call.changes.collection, call.changes.after
+        source = self._change_sources.get(collection)
+        try:
+            page = (await self._call(call)).changes
+        except LandfallError as error:
+            if source and error.code is Code.OUT_OF_RANGE:
+                # The refusal stands even if the ID cannot be had. The next one asks again.
+                with contextlib.suppress(LandfallError):
+                    source.on_refusal(await self._cluster_id())
+            raise
+        source = source or self._change_sources.setdefault(collection, ChangeSource(page.cluster))
+        source.on_page(after, page.changes[-1].revision if page.changes else after, page.cluster)
+        return page
 
     async def _cluster_id(self) -> str:
         return (await self._call(pb.Call(list_collections=pb.ListCollectionsRequest()))).collections.cluster

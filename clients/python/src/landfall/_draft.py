@@ -3,7 +3,7 @@
 from contextlib import AbstractContextManager, nullcontext
 
 from landfall._expiry import ExpiryAdds, Reservation, Ttl, checked_put, encode_expiry, parse_reservation
-from landfall._outcomes import Action, Add, Delete, ExpiryAdd, PartOutcome, Put
+from landfall._outcomes import Action, Add, Delete, PartOutcome, Put
 from landfall._values import Value, as_int, require_integer, require_revision, require_text
 from landfall.v1 import landfall_pb2 as pb
 
@@ -45,20 +45,21 @@ class Writes:
     ) -> None:
         """With a `ttl` the key expires, and the adds are then made exactly once. Any later write cancels that.
 
-        To extend a reservation, read it in a `transact`, and put its text again with a `ttl` alone. It still gives its
-        amount back.
+        To extend a reservation, read it in a `transact`, and put its text again with a `ttl`, and an `on_expiry` that
+        adds its amount to its counter.
         """
         collection, action = require_text("The collection", collection), checked_put(key, value, ttl, on_expiry)
+        _require_add_of_reservation(collection, action)
         with self._lock:
-            self._act(collection, self._keeping_reservation(collection, action))
+            self._act(collection, action)
 
     def insert(
         self, collection: str, key: str, value: Value, *, ttl: Ttl | None = None, on_expiry: ExpiryAdds = ()
     ) -> None:
         """A put that is valid only if the key is absent, or this transaction has deleted it."""
         collection, action = require_text("The collection", collection), checked_put(key, value, ttl, on_expiry)
+        _require_add_of_reservation(collection, action)
         with self._lock:
-            action = self._keeping_reservation(collection, action)
             earlier = self._action_on(collection, action.key)
             if earlier is None:
                 self._expect_absent(collection, self._part(collection), action.key)
@@ -124,20 +125,6 @@ class Writes:
         self._require_unwritten(collection, counter)
         return Add(counter, delta, least, None)
 
-    def _keeping_reservation(self, collection: str, put: Put) -> Put:
-        """A put replaces the key's whole expiry, so one that extends a reservation repeats its add.
-
-        Text alone must never credit a counter, so the key has to be known to hold that reservation.
-        """
-        if put.ttl is None or put.on_expiry or (held := parse_reservation(put.value)) is None:
-            return put
-        if self._known(collection, put.key) != put.value:
-            raise ValueError(
-                f"{put.key} would read as a reservation, and give nothing back when it expires."
-                " To extend one, read it in the same transact. Otherwise give its expiry an add."
-            )
-        return put._replace(on_expiry=(ExpiryAdd(collection, held.counter, held.amount),))
-
     def _known(self, collection: str, key: str) -> Value | None:
         """What the key holds after this transaction's writes so far. None if it is absent, or that is not known."""
         return value_after(self._action_on(collection, key), self._stored(collection, key))
@@ -201,6 +188,15 @@ class Draft(Writes):
 
     def _expect_absent(self, collection: str, part: PartDraft, key: str) -> None:
         self.expect(collection, key, 0)
+
+
+def _require_add_of_reservation(collection: str, put: Put) -> None:
+    """A put replaces the key's whole expiry. No read shows if that still owed an amount, so the caller must say."""
+    if put.ttl is not None and not put.on_expiry and (held := parse_reservation(put.value)):
+        raise ValueError(
+            f"{put.key} would read as a reservation, and give nothing back when it expires. To extend one, repeat its"
+            f" add: on_expiry={[(collection, held.counter, held.amount)]}. If nothing is owed, put other text."
+        )
 
 
 def value_after(action: Action | None, stored: Value | None) -> Value | None:

@@ -1,5 +1,6 @@
 package io.landfall.client;
 
+import io.grpc.Status;
 import io.landfall.api.AcknowledgeRequest;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
@@ -34,15 +35,13 @@ import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.ToLongFunction;
 
 /**
  * The calls of {@link Landfall}, which documents them, without a thread for each. Futures complete, and functions run,
  * on the client's few network threads, so what follows them must not block.
  */
 public final class AsyncLandfall {
-    /** Sent as the source of a revision that could be from either of two clusters, so that each refuses it. */
-    private static final String SEVERAL_CLUSTERS = "(several)";
-
     private final Cluster cluster;
     private final Settings settings;
     private final long deadlineNanos;
@@ -81,24 +80,65 @@ public final class AsyncLandfall {
 
     public CompletableFuture<ReadResponse> read(String collection, List<String> keys) {
         var request = ReadRequest.newBuilder().setCollection(collection).addAllKeys(keys);
-        return call(Call.newBuilder().setRead(request)).thenApply(Answer::getRead);
+        Call.Builder read = Call.newBuilder().setRead(request);
+        var answered = keys.isEmpty()
+                ? startingPoint(collection, read, answer -> answer.getRead().getRevision())
+                : call(read);
+        return answered.thenApply(Answer::getRead);
     }
 
     public CompletableFuture<ScanResponse> scan(ScanRequest request) {
-        return call(Call.newBuilder().setScan(request)).thenApply(Answer::getScan);
+        Call.Builder scan = Call.newBuilder().setScan(request);
+        var answered = request.getPageToken().isEmpty()
+                ? startingPoint(
+                        request.getCollection(),
+                        scan,
+                        answer -> answer.getScan().getRevision())
+                : call(scan);
+        return answered.thenApply(Answer::getScan);
+    }
+
+    /** A call from whose revision a follower that was refused may begin anew. */
+    private CompletableFuture<Answer> startingPoint(
+            String collection, Call.Builder request, ToLongFunction<Answer> revision) {
+        ChangeSource source = cluster.changeSources().get(collection);
+        String from = source == null ? "" : source.replacement();
+        if (source == null || from.isEmpty()) {
+            return call(request);
+        }
+        return call(request).thenApply(answer -> {
+            source.onStartingPoint(revision.applyAsLong(answer), from);
+            return answer;
+        });
     }
 
     public CompletableFuture<ChangesResponse> changes(ChangesRequest request) {
-        // A revision is only a number, so it may be from any cluster that has given this collection's changes.
-        Map<String, String> sources = cluster.changeSources();
-        String source = request.getAfter() == 0 ? "" : sources.getOrDefault(request.getCollection(), "");
-        var sent = request.getCluster().isEmpty() ? request.toBuilder().setCluster(source) : request.toBuilder();
-        return call(Call.newBuilder().setChanges(sent)).thenApply(answer -> {
-            ChangesResponse page = answer.getChanges();
-            sources.merge(
-                    request.getCollection(), page.getCluster(), (was, now) -> was.equals(now) ? was : SEVERAL_CLUSTERS);
-            return page;
-        });
+        Map<String, ChangeSource> sources = cluster.changeSources();
+        ChangeSource source = sources.get(request.getCollection());
+        var sent = request.toBuilder();
+        if (request.getCluster().isEmpty()) {
+            sent.setCluster(source == null || request.getAfter() == 0 ? "" : source.clusterOf(request.getAfter()));
+        }
+        CompletableFuture<ChangesResponse> answered = call(Call.newBuilder().setChanges(sent))
+                .thenApply(answer -> {
+                    ChangesResponse page = answer.getChanges();
+                    sources.computeIfAbsent(request.getCollection(), name -> new ChangeSource(page.getCluster()))
+                            .onPage(request.getAfter(), page);
+                    return page;
+                });
+        return source == null
+                ? answered
+                : answered.exceptionallyCompose(error -> {
+                    if (LandfallException.unwrap(error) instanceof LandfallException refusal
+                            && refusal.code() == Status.Code.OUT_OF_RANGE) {
+                        // The refusal stands even if the ID cannot be had. The next one asks again.
+                        return clusterId()
+                                .thenAccept(source::onRefusal)
+                                .exceptionally(unknown -> null)
+                                .thenCompose(noted -> answered);
+                    }
+                    return answered;
+                });
     }
 
     public CompletableFuture<String> clusterId() {

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class Cluster implements Window.Host, Discovery.Host, AutoCloseable {
     private static final int NODES_OF_A_GROUP = 5;
 
-    private final Map<String, String> changeSources = new ConcurrentHashMap<>();
+    private final Map<String, ChangeSource> changeSources = new ConcurrentHashMap<>();
     private final Settings settings;
     private final EventLoopGroup loops;
     private volatile List<Link> links = List.of();
@@ -283,8 +283,8 @@ final class Cluster implements Window.Host, Discovery.Host, AutoCloseable {
         }
     }
 
-    /** By collection, the ID of the cluster that has given its changes. */
-    Map<String, String> changeSources() {
+    /** By collection, once its changes have been read. */
+    Map<String, ChangeSource> changeSources() {
         return changeSources;
     }
 }

@@ -85,9 +85,9 @@ public sealed class Draft permits ReadingDraft {
 
     /**
      * Puts a key that expires, unless it is written again first. To extend a {@linkplain #reserve reservation}, read it in
-     * a {@code transact}, and put its text again with an expiry that has no adds. It still gives its amount back.
+     * a {@code transact}, and put its text again with an expiry that adds its amount to its counter.
      */
-    public synchronized Draft put(String collection, String key, String text, Expiry expiry) {
+    public Draft put(String collection, String key, String text, Expiry expiry) {
         return act(collection, key, expiringText(collection, key, text, expiry));
     }
 
@@ -99,7 +99,7 @@ public sealed class Draft permits ReadingDraft {
         return act(collection, key, new DraftAction.Expiring(new DraftAction.PutBytes(bytes), requireNonNull(expiry)));
     }
 
-    public synchronized Draft insert(String collection, String key, String text, Expiry expiry) {
+    public Draft insert(String collection, String key, String text, Expiry expiry) {
         return insert(collection, key, expiringText(collection, key, text, expiry));
     }
 
@@ -125,22 +125,18 @@ public sealed class Draft permits ReadingDraft {
         return act(collection, key, put);
     }
 
-    /**
-     * A put replaces the key's whole expiry, so one that extends a reservation repeats its add. Text alone must never
-     * credit a counter, so the key has to be known to hold that reservation.
-     */
-    private DraftAction expiringText(String collection, String key, String text, Expiry expiry) {
+    /** A put replaces the key's whole expiry. No read shows whether that still owed an amount, so the caller must say. */
+    private static DraftAction expiringText(String collection, String key, String text, Expiry expiry) {
         DraftAction put = new DraftAction.PutText(requireNonNull(text));
         Reservation held = expiry.hasAdds() ? null : Reservation.parse(text);
-        if (held == null) {
-            return new DraftAction.Expiring(put, expiry);
-        }
-        if (!known(collection, key).getText().equals(text)) {
+        if (held != null) {
             throw new IllegalArgumentException(
                     key + " would read as a reservation, and give nothing back when it expires."
-                            + " To extend one, read it in the same transact. Otherwise give its expiry an add.");
+                            + " To extend one, repeat its add: Expiry.after(ttl).add(\"" + collection + "\", \""
+                            + held.counter() + "\", " + held.amount()
+                            + "). If nothing is owed, put other text.");
         }
-        return new DraftAction.Expiring(put, expiry.add(collection, held.counter(), held.amount()));
+        return new DraftAction.Expiring(put, expiry);
     }
 
     /**

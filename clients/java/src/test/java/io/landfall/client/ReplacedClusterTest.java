@@ -8,6 +8,7 @@ import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.Change;
 import io.landfall.api.ChangesRequest;
+import io.landfall.api.ScanRequest;
 import io.landfall.api.SnapshotScan;
 import java.util.Iterator;
 import java.util.List;
@@ -43,6 +44,28 @@ class ReplacedClusterTest {
     }
 
     @Test
+    void aRefusedFollowerGoesOnFromItsScanAndNoOtherDoes() {
+        ScanRequest scan = ScanRequest.newBuilder().setCollection("c").build();
+        assertThat(landfall.changes("c", 2)).hasSize(3);
+        landfall.scan(scan);
+        assertRefused(() -> landfall.followChanges("c", 3));
+
+        long scanned = landfall.scan(scan).getRevision();
+        assertRefused(() -> landfall.followChanges("c", 2));
+        assertThat(landfall.changes("c", scanned)).hasSize(2);
+        assertThat(landfall.followChanges("c", 5).findFirst().map(Change::getRevision))
+                .contains(6L);
+        for (long stale : List.of(2L, 3L, 4L)) {
+            assertRefused(() -> landfall.followChanges("c", stale));
+        }
+
+        cluster = "third";
+        assertRefused(() -> landfall.followChanges("c", 6));
+        assertThat(landfall.changes("c", landfall.read("c", List.of()).getRevision()))
+                .hasSize(2);
+    }
+
+    @Test
     void aSnapshotIsOfOneCluster() {
         List<SnapshotScan> all =
                 List.of(SnapshotScan.newBuilder().setCollection("c").build());
@@ -67,6 +90,8 @@ class ReplacedClusterTest {
         } else if (call.hasScan()) {
             answer.getScanBuilder().setRevision(3);
             cluster = "new";
+        } else if (call.hasRead()) {
+            answer.getReadBuilder().setRevision(3);
         } else if (call.hasCut()) {
             answer.getCutBuilder()
                     .setCursor(cluster)

@@ -62,10 +62,13 @@ class ReservationsTest {
     }
 
     @Test
-    void anExtensionKeepsTheAddOnExpiry() {
+    void anExtensionWithoutItsAddIsToldWhatToWrite() {
         landfall.transact("b", tx -> {
-            tx.put("c", "h0", tx.read("c", "h0").getText(), Expiry.after(TTL));
-            assertThat(lastAdds(tx)).containsExactly("c/a+2");
+            String text = tx.read("c", "h0").getText();
+            Transaction before = tx.build("b");
+            assertThatThrownBy(() -> tx.put("c", "h0", text, Expiry.after(TTL)))
+                    .hasMessageContaining(".add(\"c\", \"a\", 2)");
+            assertThat(tx.build("b")).isEqualTo(before);
         });
     }
 
@@ -160,11 +163,23 @@ class ReservationsTest {
             }
             case "confirm" -> tx.confirm("c", key).thenAccept(sold -> expected.addAndGet(-sold));
             case "release" -> tx.release("c", key);
-            default ->
-                tx.read("c", key)
-                        .thenApply(entry -> entry.hasText()
-                                && attempt(tx, () -> tx.put("c", key, entry.getText(), Expiry.after(TTL)), 0));
+            default -> tx.read("c", key).thenApply(entry -> entry.hasText() && extend(tx, key));
         };
+    }
+
+    /** Takes the text as it is now, since another step may have ended the reservation. */
+    private boolean extend(AsyncTx tx, String key) {
+        synchronized (tx) {
+            String text = tx.known("c", key).getText();
+            Reservation held = Reservation.parse(text);
+            return held != null
+                    && (attempt(tx, () -> tx.put("c", key, text, Expiry.after(TTL)), 0)
+                            || attempt(
+                                    tx,
+                                    () -> tx.put(
+                                            "c", key, text, Expiry.after(TTL).add("c", held.counter(), held.amount())),
+                                    0));
+        }
     }
 
     private String pick(List<String> items) {
