@@ -8,7 +8,7 @@
 
 **The fix.** The client asks for the cluster's ID first and last, and fails with `OUT_OF_RANGE` if they differ.
 
-**Cost.** Two more calls for each snapshot, whose answers list the collections.
+**Cost.** Two more calls for each snapshot, whose answers list the collections. By the code, those need the directory's majority, so a client's snapshot now fails without it. No test shows that. The cure is to name the cluster in the answers to scans and cuts.
 
 **What is left.** An address that goes to another cluster and back within one snapshot is not noticed. That would need the ID in every request.
 
