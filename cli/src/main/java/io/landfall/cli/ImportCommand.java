@@ -157,13 +157,15 @@ final class ImportCommand implements Callable<Integer> {
         try (Landfall landfall = connection.open()) {
             requireTargetsOfExpiries(landfall, exports);
             createCollections(landfall, exports.collections());
+            ExpiryOrder order = new ExpiryOrder(exports);
             for (ExportFile file : exports.files()) {
-                load(landfall, exports, file, false);
+                loadFirst(landfall, exports, order, file);
             }
-            for (ExportFile file : exports.files()) {
-                if (!exports.addedToBy(file).isEmpty()) {
-                    load(landfall, exports, file, true);
-                }
+            for (ExportFile file : order.filesThatAdd()) {
+                setExpiriesOfCounters(landfall, exports, order, file);
+            }
+            for (ExportFile file : order.filesThatAdd()) {
+                loadLast(landfall, exports, order, file);
             }
         }
     }
@@ -182,22 +184,41 @@ final class ImportCommand implements Callable<Integer> {
         }
     }
 
-    /// @param adding whether to load the keys that add when they expire, or all the others. The former come
-    ///     last, since they may lapse at once, and what they add to must be there
-    private void load(Landfall landfall, ExportSet exports, ExportFile file, boolean adding) throws IOException {
-        String collection = file.origin().collection();
-        Importer importer = new Importer(landfall, connection.deadline, overwrite, collection, file.keys());
-        String digest = adding
-                ? Hashing.sha256().hashString(exports.digest(file), UTF_8).toString()
-                : exports.digest(file);
-        Importer.Target target = importer.into(collection, labelled(digest));
+    private void loadFirst(Landfall landfall, ExportSet exports, ExpiryOrder order, ExportFile file)
+            throws IOException {
+        Importer importer = importer(landfall, file);
+        Importer.Target target = importer.into(file.origin().collection(), labelled(exports.digest(file)));
         exports.read(file, key -> {
-            if (adding == (key.expiry().getOnExpiryCount() > 0)) {
-                target.add(key.entry(), key.expiry());
+            switch (order.roleOf(file, key)) {
+                case ADDS_NOTHING -> target.add(key.entry(), key.expiry());
+                case ADDS_AND_IS_ADDED_TO -> target.add(key.entry());
+                case ONLY_ADDS -> {}
             }
         });
         importer.finish();
         report(file.path().toString(), target);
+    }
+
+    private void setExpiriesOfCounters(Landfall landfall, ExportSet exports, ExpiryOrder order, ExportFile file)
+            throws IOException {
+        Importer importer = importer(landfall, file);
+        Importer.Target target = importer.expiriesOf(file.origin().collection(), labelled(exports.digest(file)));
+        order.read(file, ExpiryOrder.Role.ADDS_AND_IS_ADDED_TO, target::add);
+        importer.finish();
+    }
+
+    private void loadLast(Landfall landfall, ExportSet exports, ExpiryOrder order, ExportFile file) throws IOException {
+        Importer importer = importer(landfall, file);
+        String digest = Hashing.sha256().hashString(exports.digest(file), UTF_8).toString();
+        Importer.Target target = importer.into(file.origin().collection(), labelled(digest));
+        order.read(file, ExpiryOrder.Role.ONLY_ADDS, target::add);
+        importer.finish();
+        report(file.path().toString(), target);
+    }
+
+    private Importer importer(Landfall landfall, ExportFile file) {
+        return new Importer(
+                landfall, connection.deadline, overwrite, file.origin().collection(), file.keys());
     }
 
     private String labelled(String digest) {

@@ -22,6 +22,8 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /// Loads keys into collections, a batch of one collection's keys to a transaction.
 ///
@@ -40,6 +42,11 @@ final class Importer {
     private enum Landing {
         NOW,
         EARLIER
+    }
+
+    /// Makes the part for one attempt at a batch.
+    private interface PartMaker {
+        Part make(List<Entry> entries, Map<ByteString, Put> expiries);
     }
 
     private record Sent(Target target, List<Entry> batch, CompletableFuture<Landing> landing) {}
@@ -73,15 +80,17 @@ final class Importer {
         long loaded;
         long loadedEarlier;
 
-        private final String digest;
+        private final String namePrefix;
+        private final PartMaker parts;
         private List<Entry> batch = new ArrayList<>();
         private Map<ByteString, Put> expiries = new HashMap<>();
         private int batchBytes;
         private long batched;
 
-        private Target(String collection, String digest) {
+        private Target(String collection, String namePrefix, PartMaker parts) {
             this.collection = collection;
-            this.digest = digest.substring(0, DIGEST_CHARS);
+            this.namePrefix = namePrefix;
+            this.parts = parts;
         }
 
         void add(Entry entry) {
@@ -108,13 +117,13 @@ final class Importer {
             }
             List<Entry> entries = batch;
             Map<ByteString, Put> ofEntries = expiries;
-            String name = "import-" + digest + "-" + (batched + 1) + "-" + (batched + entries.size());
+            String name = namePrefix + (batched + 1) + "-" + (batched + entries.size());
             awaitAllBut(BATCHES_IN_FLIGHT - 1);
             inFlight.add(new Sent(
                     this,
                     entries,
                     CompletableFuture.supplyAsync(
-                            () -> land(collection, transaction(name, collection, entries, ofEntries)),
+                            () -> land(collection, name, () -> parts.make(entries, ofEntries)),
                             Thread::startVirtualThread)));
             batched += entries.size();
             batch = new ArrayList<>();
@@ -124,8 +133,23 @@ final class Importer {
     }
 
     Target into(String collection, String digest) {
-        targets.add(new Target(collection, digest));
+        targets.add(new Target(
+                collection, namePrefix(digest), (entries, expiries) -> inserts(collection, entries, expiries)));
         return targets.getLast();
+    }
+
+    /// Sets the expiries of keys that [#into] has loaded without them, under the same digest.
+    Target expiriesOf(String collection, String digest) {
+        String loader = namePrefix(digest);
+        targets.add(new Target(
+                collection,
+                "ttl-" + loader,
+                (entries, expiries) -> putsIfUnchanged(collection, loader, entries, expiries)));
+        return targets.getLast();
+    }
+
+    private static String namePrefix(String digest) {
+        return "import-" + digest.substring(0, DIGEST_CHARS) + "-";
     }
 
     void finish() {
@@ -134,24 +158,46 @@ final class Importer {
     }
 
     /// A draft would encode it, only for it to be parsed and encoded again.
-    private Transaction transaction(
-            String name, String collection, List<Entry> entries, Map<ByteString, Put> expiries) {
+    private Part inserts(String collection, List<Entry> entries, Map<ByteString, Put> expiries) {
         Part.Builder part = Part.newBuilder().setCollection(collection);
         for (Entry entry : entries) {
             if (!overwrite) {
                 part.addChecks(Check.newBuilder().setKeyBytes(entry.getKeyBytes()));
             }
-            Put.Builder put = Put.newBuilder().setKeyBytes(entry.getKeyBytes());
-            put.mergeFrom(expiries.getOrDefault(entry.getKeyBytes(), Put.getDefaultInstance()));
-            switch (entry.getValueCase()) {
-                case TEXT -> put.setTextBytes(entry.getTextBytes());
-                case INT -> put.setInt(entry.getInt());
-                case BYTES -> put.setBytes(entry.getBytes());
-                case VALUE_NOT_SET -> throw new IllegalStateException("a key of " + collection + " has no value");
-            }
-            part.addActions(Action.newBuilder().setPut(put));
+            part.addActions(put(collection, entry, expiries));
         }
-        return Transaction.newBuilder().setId(name).addParts(part).build();
+        return part.build();
+    }
+
+    /// Leaves out a key that was written since it was loaded: any write cancels an expiry, and a put would undo it.
+    ///
+    /// @param loader how the IDs of the transactions that loaded the keys start
+    private Part putsIfUnchanged(String collection, String loader, List<Entry> entries, Map<ByteString, Put> expiries) {
+        List<String> wanted = entries.stream().map(Entry::getKey).toList();
+        Map<String, Long> revisions = landfall.read(collection, wanted).getEntriesList().stream()
+                .filter(found -> found.getTransaction().startsWith(loader))
+                .collect(Collectors.toMap(Entry::getKey, Entry::getRevision));
+        Part.Builder part = Part.newBuilder().setCollection(collection);
+        for (Entry entry : entries) {
+            Long revision = revisions.get(entry.getKey());
+            if (revision != null) {
+                part.addChecks(Check.newBuilder().setKey(entry.getKey()).setRevision(revision));
+                part.addActions(put(collection, entry, expiries));
+            }
+        }
+        return part.build();
+    }
+
+    private static Action put(String collection, Entry entry, Map<ByteString, Put> expiries) {
+        Put.Builder put = Put.newBuilder().setKeyBytes(entry.getKeyBytes());
+        put.mergeFrom(expiries.getOrDefault(entry.getKeyBytes(), Put.getDefaultInstance()));
+        switch (entry.getValueCase()) {
+            case TEXT -> put.setTextBytes(entry.getTextBytes());
+            case INT -> put.setInt(entry.getInt());
+            case BYTES -> put.setBytes(entry.getBytes());
+            case VALUE_NOT_SET -> throw new IllegalStateException("a key of " + collection + " has no value");
+        }
+        return Action.newBuilder().setPut(put).build();
     }
 
     private void awaitAllBut(int batches) {
@@ -173,19 +219,24 @@ final class Importer {
 
     /// This does not use `transact`, which would decline the name for good if a key exists: the operator may delete
     /// that key, and run the import again.
-    private Landing land(String collection, Transaction inserts) {
+    private Landing land(String collection, String name, Supplier<Part> attempt) {
         long end = System.nanoTime() + deadline.toNanos();
         String trouble = "an earlier run's attempt is still pending";
         do {
-            Optional<Fate> fate = landfall.fate(inserts.getId());
+            Optional<Fate> fate = landfall.fate(name);
             if (fate.filter(Fate::landed).isPresent()) {
                 return Landing.EARLIER;
             }
             if (fate.isEmpty() || fate.get().state() != State.PENDING) {
                 String id = fate.filter(known -> known.state() == State.LOST)
                         .map(known -> known.answer().getNextId())
-                        .orElse(inserts.getId());
-                Outcome outcome = landfall.submit(inserts.toBuilder().setId(id).build());
+                        .orElse(name);
+                Part part = attempt.get();
+                if (part.getActionsCount() == 0) {
+                    return Landing.EARLIER;
+                }
+                Outcome outcome = landfall.submit(
+                        Transaction.newBuilder().setId(id).addParts(part).build());
                 if (outcome instanceof Outcome.Committed) {
                     return outcome.replay() ? Landing.EARLIER : Landing.NOW;
                 }

@@ -1,0 +1,88 @@
+package io.landfall.system;
+
+import static io.landfall.api.Faults.Stall.Step.COMMIT;
+import static io.landfall.system.Command.landfall;
+import static io.landfall.system.TestCluster.stall;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.hash.Hashing;
+import io.landfall.api.Entry;
+import io.landfall.client.Landfall;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/// The exports are written here, since a real key with a millisecond left would lapse before its node had stopped.
+class ImportExpiriesTest {
+    private static final String AT_ONCE = "0.001s";
+    private static final String TOMORROW = "86400s";
+
+    @RegisterExtension
+    static final TestCluster cluster = new TestCluster(5);
+
+    private final Landfall landfall = cluster.client();
+
+    @Test
+    void chainsAndCyclesThatLapseDuringAnInterruptedImportLoseNoAdd(@TempDir Path to) throws IOException {
+        Path holds = export(
+                to,
+                "holds",
+                expiring("hold", 2, AT_ONCE, "lanes", "lane", 2),
+                expiring("ping", 1, AT_ONCE, "lanes", "pong", 5));
+        // Collections are loaded in the order of their names, so this one stops the last pass between the others.
+        Path invoices = export(to, "invoices", expiring("invoice", 1, TOMORROW, "lanes", "closing", 1));
+        Path lanes = export(
+                to,
+                "lanes",
+                expiring("closing", 3, AT_ONCE, "lanes", "open", -1),
+                expiring("lane", 8, TOMORROW, "lanes", "open", -1),
+                "{\"key\":\"open\",\"int\":\"2\"}",
+                expiring("pong", 20, TOMORROW, "holds", "ping", 1));
+        Object[] command = {"import", holds, invoices, lanes, "--cluster", cluster.addresses(), "--deadline", "90s"};
+        List.of("holds", "invoices", "lanes").forEach(landfall::createCollection);
+        cluster.setFaults(stall("invoices", COMMIT));
+        try (Command killed = Command.start(command)) {
+            Await.until(
+                    "the hold has lapsed",
+                    () -> landfall.read("lanes", "lane").getTransaction().startsWith("expiry-"));
+            killed.process().destroyForcibly().onExit().join();
+        }
+        cluster.heal();
+
+        var _ = landfall(command).succeeded();
+
+        Await.until(
+                "the others that were due have lapsed",
+                () -> values("holds").isEmpty() && !values("lanes").containsKey("closing"));
+        var _ = landfall(command).succeeded();
+        assertThat(values("lanes")).isEqualTo(Map.of("lane", 10L, "open", 1L, "pong", 25L));
+        assertThat(values("invoices")).containsOnlyKeys("invoice");
+        assertThat(values("holds")).isEmpty();
+    }
+
+    private Map<String, Long> values(String collection) {
+        return landfall.scan(collection, "").collect(Collectors.toMap(Entry::getKey, Entry::getInt));
+    }
+
+    private static String expiring(String key, int value, String ttl, String collection, String counter, int delta) {
+        return """
+                {"key":"%s","int":"%d","ttl":"%s","onExpiry":[{"collection":"%s","key":"%s","delta":"%d"}]}""".formatted(key, value, ttl, collection, counter, delta);
+    }
+
+    private static Path export(Path folder, String collection, String... keys) throws IOException {
+        String lines = """
+                {"landfallExport":2,"cluster":"old","collection":"%s","term":1,"index":1,"revision":1,"underWay":[]}
+                %s
+                """.formatted(collection, String.join("\n", keys));
+        String last = "{\"keys\":%d,\"sha256\":\"%s\"}"
+                .formatted(keys.length, Hashing.sha256().hashString(lines, UTF_8));
+        return Files.writeString(folder.resolve(collection + ".jsonl"), lines + last + "\n");
+    }
+}
