@@ -10,9 +10,11 @@ import io.landfall.client.Landfall;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
@@ -158,14 +160,24 @@ final class ImportCommand implements Callable<Integer> {
             requireTargetsOfExpiries(landfall, exports);
             createCollections(landfall, exports.collections());
             ExpiryOrder order = new ExpiryOrder(exports);
+            Map<Path, Importer.Target> firstPasses = new HashMap<>();
             for (ExportFile file : exports.files()) {
-                loadFirst(landfall, exports, order, file);
+                Importer.Target first = loadFirst(landfall, exports, order, file);
+                if (exports.addedToBy(file).isEmpty()) {
+                    report(file.path().toString(), first);
+                } else {
+                    firstPasses.put(file.path(), first);
+                }
             }
             for (ExportFile file : order.filesThatAdd()) {
                 setExpiriesOfCounters(landfall, exports, order, file);
             }
             for (ExportFile file : order.filesThatAdd()) {
-                loadLast(landfall, exports, order, file);
+                Importer.Target last = loadLast(landfall, exports, order, file);
+                Importer.Target first = Objects.requireNonNull(firstPasses.get(file.path()));
+                last.loaded += first.loaded;
+                last.loadedEarlier += first.loadedEarlier;
+                report(file.path().toString(), last);
             }
         }
     }
@@ -184,7 +196,7 @@ final class ImportCommand implements Callable<Integer> {
         }
     }
 
-    private void loadFirst(Landfall landfall, ExportSet exports, ExpiryOrder order, ExportFile file)
+    private Importer.Target loadFirst(Landfall landfall, ExportSet exports, ExpiryOrder order, ExportFile file)
             throws IOException {
         Importer importer = importer(landfall, file);
         Importer.Target target = importer.into(file.origin().collection(), labelled(exports.digest(file)));
@@ -196,7 +208,7 @@ final class ImportCommand implements Callable<Integer> {
             }
         });
         importer.finish();
-        report(file.path().toString(), target);
+        return target;
     }
 
     private void setExpiriesOfCounters(Landfall landfall, ExportSet exports, ExpiryOrder order, ExportFile file)
@@ -207,13 +219,14 @@ final class ImportCommand implements Callable<Integer> {
         importer.finish();
     }
 
-    private void loadLast(Landfall landfall, ExportSet exports, ExpiryOrder order, ExportFile file) throws IOException {
+    private Importer.Target loadLast(Landfall landfall, ExportSet exports, ExpiryOrder order, ExportFile file)
+            throws IOException {
         Importer importer = importer(landfall, file);
         String digest = Hashing.sha256().hashString(exports.digest(file), UTF_8).toString();
         Importer.Target target = importer.into(file.origin().collection(), labelled(digest));
         order.read(file, ExpiryOrder.Role.ONLY_ADDS, target::add);
         importer.finish();
-        report(file.path().toString(), target);
+        return target;
     }
 
     private Importer importer(Landfall landfall, ExportFile file) {

@@ -61,7 +61,10 @@ class ImportExpiriesTest {
         Await.until(
                 "the others that were due have lapsed",
                 () -> values("holds").isEmpty() && !values("lanes").containsKey("closing"));
-        var _ = landfall(command).succeeded();
+        assertThat(landfall(command).succeeded().out())
+                .as("one total for each collection")
+                .hasLineCount(3)
+                .contains("An earlier run had loaded 2.");
         assertThat(values("lanes")).isEqualTo(Map.of("lane", 10L, "open", 1L, "pong", 25L));
         assertThat(values("invoices")).containsOnlyKeys("invoice");
         assertThat(values("holds")).isEmpty();
