@@ -12,3 +12,5 @@ Five nodes and the benchmark ran on 32 cores (AMD EPYC), alternately, with `tool
 No cost shows. Nor is this a gain: steal fell from run to run, and the old build always went first. At like steal, the p99 was 37 against 38 and 31.
 
 The fixes of backup, restore, export and import were not timed.
+
+**Under a retention.** One run of 320 s at that rate, with `RETENTION="--changes 5s"`, had no wrong answer. But `bench` cannot check the order of pruned changes, so it left 18.9 million checks undone and exited with 1. The run's logs were not examined for restarts.
