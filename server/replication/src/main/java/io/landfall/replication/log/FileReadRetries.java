@@ -21,6 +21,11 @@ public final class FileReadRetries {
         int read(ByteBuffer into, long offset) throws IOException;
     }
 
+    /// Throws if the disk also fails a read of some other file.
+    interface DiskCheck {
+        void run() throws IOException;
+    }
+
     private static final int SECTOR_BYTES = 4096;
     private static final int LEAST_TRIES = 2;
     /// Each is twice as long as the last, and together they take 2.5 s.
@@ -52,14 +57,21 @@ public final class FileReadRetries {
     }
 
     /// A sector that cannot be read is given as zeros, so that the checksums find it as they find any other damage.
-    int readOrZero(Source source, ByteBuffer piece, long at) throws IOException {
+    /// It must fail both before and after the disk has passed its check, or an outage that just ended would count.
+    int readOrZero(Source source, ByteBuffer piece, long at, DiskCheck disk) throws IOException {
         try {
             return source.read(piece, at);
         } catch (ClosedChannelException e) {
             throw e;
         } catch (IOException _) {
             ByteBuffer sector = piece.slice(0, Math.min(piece.remaining(), (int) (SECTOR_BYTES - at % SECTOR_BYTES)));
-            return attempt(() -> source.read(sector, at)).orElseGet(() -> {
+            Read<Integer> read = () -> source.read(sector, at);
+            Optional<Integer> count = attempt(read);
+            if (count.isEmpty()) {
+                disk.run();
+                count = attempt(read);
+            }
+            return count.orElseGet(() -> {
                 sector.put(0, new byte[sector.remaining()]);
                 return sector.remaining();
             });

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
 /// Names the newest segment in a file of its own. A log that has lost that segment looks just like an older one, so
@@ -22,6 +23,22 @@ final class NewestSegment {
             Files.writeString(folder.resolve(NAME), segment, ISO_8859_1, CREATE, WRITE);
         } catch (IOException _) {
             // If the disk is at fault, the log's own writes will show it.
+        }
+    }
+
+    /// Tells a disk that falters from a bad sector in a segment, which leaves this file readable.
+    static void requireReadable(Path folder) throws IOException {
+        Path file = folder.resolve(NAME);
+        PageCache.evict(file, 0);
+        try {
+            var _ = Files.readAllBytes(file);
+        } catch (NoSuchFileException _) {
+            // Nothing speaks against a bad sector.
+        } catch (IOException _) {
+            // It has no cause, since a node that stops prints only the root one.
+            throw new IOException(
+                    "the disk fails the reads of a segment and of " + file + ". Try again once it is sound. If this"
+                            + " lasts, and every group serves, delete that file: the segment then counts as damaged");
         }
     }
 
