@@ -118,6 +118,8 @@ final class Disasters {
         try (var forwarder = new Forwarder(List.of(addresses.api(), addresses.peer()), FIRST_MACHINE)) {
             placement.awaitFullStrength();
             if (random.nextBoolean()) {
+                // A running node's files are copied at different moments.
+                cluster.expectDamage(second);
                 disks.insert(second, disks.copy(node));
             }
             returnToMachine = disks.leaveMachine(node);
