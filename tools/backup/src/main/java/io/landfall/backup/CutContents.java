@@ -20,11 +20,7 @@ import java.util.function.LongConsumer;
 
 /// What a restore loads: the keys and outcomes of one cut, and all that the backup knows of the time after it. It needs
 /// no cluster, so that verifying a backup can go through the same code.
-final class CutContents {
-    interface Rows {
-        void add(int group, Consumer<Encoder> rows);
-    }
-
+final class CutContents implements RestoreContents {
     private static final Included NOTHING = new Included(0, List.of());
 
     /// The cut's chain, and then the later ones, of which only the shards are read.
@@ -68,13 +64,15 @@ final class CutContents {
     }
 
     /// As at the backup's end.
-    BackupCatalog catalog() {
+    @Override
+    public BackupCatalog catalog() {
         return extents.getLast().chain().manifest.catalog;
     }
 
     /// In the order of their groups. One that only outcomes know of gets a stand-in, or a new collection would take its
     /// number, and those outcomes would name that.
-    List<String> collections() {
+    @Override
+    public List<String> collections() {
         List<String> names = new ArrayList<>(catalog().getCollectionsList().stream()
                 .map(BackupCollection::getName)
                 .toList());
@@ -85,7 +83,8 @@ final class CutContents {
     }
 
     /// The latest of any chain, since a later one lacks the names that are behind its own.
-    long horizonMillis(int shard) {
+    @Override
+    public long horizonMillis(int shard) {
         return extents.stream()
                 .mapToLong(extent -> extent.chain().manifest.group(shard).horizonMillis)
                 .max()
@@ -93,21 +92,21 @@ final class CutContents {
     }
 
     /// A reading from before the cut, so that no key expires early.
-    long timerClockMillis(int collection) {
+    @Override
+    public long timerClockMillis(int collection) {
         return chain.manifest.group(collection).horizonMillis;
     }
 
     /// At least the collection's highest revision in the cut, and the one at which it began. Call after [#read].
-    long revision(int group) {
+    @Override
+    public long revision(int group) {
         return Math.max(
                 Math.max(catalog().getRevisionFloor(), starts.getOrDefault(group, 0L)),
                 revisions.getOrDefault(group, NOTHING).last());
     }
 
-    /// Gives the same rows in the same order each time.
-    ///
-    /// @param jump how far each collection's new revision is above [#revision]
-    void read(long jump, Rows rows, Consumer<LedgerRecords.Landed> undone, LongConsumer bytesRead) {
+    @Override
+    public void read(long jump, Rows rows, Consumer<LedgerRecords.Landed> undone, LongConsumer bytesRead) {
         readLedger(
                 survey.again(
                         (shard, key, row) ->

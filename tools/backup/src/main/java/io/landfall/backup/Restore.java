@@ -38,8 +38,8 @@ public final class Restore {
 
     private final ClusterAccess cluster;
     private final String clusterName;
-    private final RestorePlan plan;
-    private final CutContents contents;
+    private final int ledgerShards;
+    private final RestoreContents contents;
     private final Reporter reporter;
     private final BatchSender batches;
 
@@ -49,14 +49,20 @@ public final class Restore {
     /// Differs between two clusters that are restored from one cut.
     private final long jump;
 
-    private Restore(ClusterAccess cluster, String name, RestorePlan plan, Reporter reporter, int batchBytes) {
+    private Restore(
+            ClusterAccess cluster,
+            String name,
+            RestoreContents contents,
+            RestoreStatus source,
+            Reporter reporter,
+            int batchBytes) {
         this.cluster = cluster;
         clusterName = name;
-        this.plan = plan;
+        ledgerShards = contents.catalog().getLedgerShards();
         this.reporter = reporter;
-        contents = plan.contents;
+        this.contents = contents;
         names = contents.collections();
-        batches = new BatchSender(cluster, name, plan.source(), batchBytes);
+        batches = new BatchSender(cluster, name, source, batchBytes);
         jump = REVISION_JUMP + new SplittableRandom(name.hashCode()).nextLong(REVISION_JUMP);
     }
 
@@ -71,34 +77,73 @@ public final class Restore {
         BackupResponse described = cluster.step(BackupRequest.newBuilder().setDescribe(true));
         BackupCatalog present = described.getCatalog();
         RestorePlan plan = planFor(cluster, present, described.getShut(), chosen, reporter);
-        Restore restore = new Restore(cluster, present.getCluster(), plan, reporter, batchBytes);
-        restore.prepare(present);
-        restore.load(undone);
+        Restore restore =
+                new Restore(cluster, present.getCluster(), plan.contents, plan.source(), reporter, batchBytes);
+        restore.prepare(present, "Restoring " + plan.point());
+        restore.load(undone, plan.contents.extents.getFirst().bytes());
         restore.finish();
         return plan.point();
     }
 
+    /// Loads exports as it would a cut. Returns false if an earlier run has finished that.
+    ///
+    /// @param source tells these contents from any others, and has no cut
+    public static boolean runImport(
+            ClusterAccess cluster, RestoreContents contents, RestoreStatus source, Reporter reporter) {
+        BackupResponse described = cluster.step(BackupRequest.newBuilder().setDescribe(true));
+        BackupCatalog present = described.getCatalog();
+        BackupResponse found = progressOf(cluster);
+        boolean isResumed = found.hasProgress() && found.getProgress().getBackup() == source.getBackup();
+        if (isResumed && !described.getShut()) {
+            return false;
+        }
+        requireFit(
+                cluster, present, described.getShut(), found, contents.catalog().getLedgerShards());
+        if (found.hasProgress() && !isResumed) {
+            throw new BackupException("the cluster holds part of another import or restore;"
+                    + " finish that with the same files and choices, or use a new cluster");
+        }
+        Restore restore =
+                new Restore(cluster, present.getCluster(), contents, source, reporter, SizeLimits.USUAL.fullBytes());
+        restore.prepare(present, "Importing the cluster");
+        restore.load(_ -> {}, 0);
+        restore.finish();
+        return true;
+    }
+
+    private static BackupResponse progressOf(ClusterAccess cluster) {
+        return cluster.step(BackupRequest.newBuilder().setGroup(Cut.DRIVER).setLoad(RestoreBatch.getDefaultInstance()));
+    }
+
     private static RestorePlan planFor(
             ClusterAccess cluster, BackupCatalog present, boolean isShut, RestorePlan chosen, Reporter reporter) {
-        BackupResponse found = cluster.step(
-                BackupRequest.newBuilder().setGroup(Cut.DRIVER).setLoad(RestoreBatch.getDefaultInstance()));
+        BackupResponse found = progressOf(cluster);
+        requireFit(cluster, present, isShut, found, chosen.ledgerShards());
+        if (!found.hasProgress()) {
+            return chosen;
+        }
+        RestorePlan plan = chosen.resuming(found.getProgress());
+        reporter.say("Resuming the restore of cut " + found.getProgress().getCut() + ".");
+        return plan;
+    }
+
+    private static void requireFit(
+            ClusterAccess cluster, BackupCatalog present, boolean isShut, BackupResponse found, int shards) {
         RestoreStatus begun = found.getProgress();
         if (!isShut && (found.hasProgress() || present.getCollectionsCount() > 0)) {
             throw new BackupException("the cluster is not empty"
-                    + (begun.getFinished() ? ", since it has already been restored to cut " + begun.getCut() : "")
-                    + "; a restore needs a new cluster, with no collections");
+                    + (begun.getFinished() && begun.getCut() > 0
+                            ? ", since it has already been restored to cut " + begun.getCut()
+                            : "")
+                    + "; a restore, or an import with outcomes, needs a new cluster, with no collections");
         }
-        if (present.getLedgerShards() != chosen.ledgerShards()) {
-            throw new BackupException("the backup has " + chosen.ledgerShards() + " ledger shards and the cluster has "
-                    + present.getLedgerShards() + "; form a new one with --ledger-shards " + chosen.ledgerShards());
+        if (present.getLedgerShards() != shards) {
+            throw new BackupException("the old cluster has " + shards + " ledger shards and this one has "
+                    + present.getLedgerShards() + "; form a new one with --ledger-shards " + shards);
         }
         if (!found.hasProgress()) {
-            IntStream.rangeClosed(1, chosen.ledgerShards()).forEach(shard -> requireNoNames(cluster, shard));
-            return chosen;
+            IntStream.rangeClosed(1, shards).forEach(shard -> requireNoNames(cluster, shard));
         }
-        RestorePlan plan = chosen.resuming(begun);
-        reporter.say("Resuming the restore of cut " + begun.getCut() + ".");
-        return plan;
     }
 
     /// A name can be resolved or declined without any collection, and the restore might contradict that answer.
@@ -116,13 +161,12 @@ public final class Restore {
         return BackupRequest.newBuilder().setCluster(clusterName);
     }
 
-    private void prepare(BackupCatalog present) {
+    private void prepare(BackupCatalog present, String doing) {
         var _ = cluster.step(request().setShut(true));
         batches.begin(Cut.DRIVER);
         contents.catalog().getRevokedTokensList().forEach(cluster::revoke);
         cluster.forEach(otherShards(), BatchSender.BATCHES_AT_ONCE, batches::begin);
-        reporter.say("Restoring " + plan.point() + ", with " + names.size()
-                + (names.size() == 1 ? " collection." : " collections."));
+        reporter.say(doing + ", with " + names.size() + (names.size() == 1 ? " collection." : " collections."));
         names.stream()
                 .skip(present.getCollectionsCount())
                 .forEach(name -> cluster.step(request().setNumberCollection(name)));
@@ -143,8 +187,8 @@ public final class Restore {
                 .toList();
     }
 
-    private void load(UndoneList undone) {
-        reporter.begin("Restored", contents.extents.getFirst().bytes());
+    private void load(UndoneList undone, long bytes) {
+        reporter.begin("Restored", bytes);
         contents.read(jump, batches::add, landed -> undone.add(describe(landed)), reporter::advance);
         batches.flush();
         undone.sync();
@@ -156,11 +200,11 @@ public final class Restore {
     }
 
     private IntStream collections() {
-        return IntStream.rangeClosed(plan.ledgerShards() + 1, plan.ledgerShards() + names.size());
+        return IntStream.rangeClosed(ledgerShards + 1, ledgerShards + names.size());
     }
 
     private String nameOf(int group) {
-        return names.get(group - plan.ledgerShards() - 1);
+        return names.get(group - ledgerShards - 1);
     }
 
     private Undone describe(LedgerRecords.Landed landed) {
@@ -214,6 +258,6 @@ public final class Restore {
     }
 
     private IntStream otherShards() {
-        return IntStream.rangeClosed(Cut.DRIVER + 1, plan.ledgerShards());
+        return IntStream.rangeClosed(Cut.DRIVER + 1, ledgerShards);
     }
 }

@@ -277,6 +277,9 @@ public final class Coordinator implements LeaderRole {
 
     private String restoreNote() {
         RestoreProgress.Source source = ledger.restoredFrom();
+        if (source != null && source.cut() == 0) {
+            return ". This cluster was imported: the old cluster may have confirmed the ID on disks that were lost";
+        }
         return source != null
                 ? ". This cluster was restored to cut " + source.cut()
                         + " of a backup: the old cluster may have confirmed the ID after that backup ended, but none of it is in this data"

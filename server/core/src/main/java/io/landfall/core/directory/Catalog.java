@@ -391,6 +391,10 @@ public final class Catalog {
 
     /// The group that coordinates a name. This must never change, or old IDs would look new.
     public int shardOf(Bytes name) {
+        return shardOf(name, ledgerShards);
+    }
+
+    public static int shardOf(Bytes name, int ledgerShards) {
         long hash = 0xCBF29CE484222325L; // FNV-1a, then folded
         for (byte next : name.array()) {
             if (next == '~') {

@@ -219,7 +219,7 @@ public final class RestoredShard {
     }
 
     /// A repair that came too late stays lost, but must no longer say that no repair is needed.
-    private static void reopen(IdRow repair) {
+    static void reopen(IdRow repair) {
         TransactionOutcome loss = repair.outcome;
         if (loss != null && loss.reason() == Reason.PARTIAL_CLOSED) {
             repair.outcome =

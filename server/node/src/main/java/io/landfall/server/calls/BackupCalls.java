@@ -123,7 +123,7 @@ public final class BackupCalls {
         return new ToGroup.Load(new RestoreProgress(source, next.getBatches(), next.getFinished()), records);
     }
 
-    private BackupCatalog describe(Catalog known) {
+    public static BackupCatalog describe(Catalog known, String cluster) {
         BackupCatalog.Builder described = BackupCatalog.newBuilder()
                 .setCluster(cluster)
                 .setLedgerShards(known.ledgerShards())
@@ -214,7 +214,7 @@ public final class BackupCalls {
                 List<Catalog.Node> nodes =
                         known.nodes().stream().filter(node -> !node.retired()).toList();
                 done.complete(BackupResponse.newBuilder()
-                        .setCatalog(describe(known))
+                        .setCatalog(describe(known, cluster))
                         .setShut(known.isBeingRestored())
                         .addAllAddresses(nodes.stream().map(Catalog.Node::api).toList())
                         .addAllZones(nodes.stream()
