@@ -4,8 +4,13 @@
 
 **Cause.** A pruned anchor cannot be compared, and [the later chain's rows](restore-forgets-later-fulls.md) replaced the cut's.
 
-**Fix.** The cut's landings are loaded again after the later chains.
+**Fix.** A ledger forgets no outcome or decline until it expires. So `Lineage` requires a later chain to have those of the one before it, and its collections in the same order.
+Otherwise the restore stops. If the operator names the cut's own `full-N`, the other history is left out. A `--cut` whose number both histories have is refused too. This works for backups of every format.
 
-**Cost.** Such a restore loads those rows twice. The other history's names may still be listed as undone.
+**What failed.** The first fix loaded the cut's landings again after the later chains. The other history could still replace a decline, and its names were listed as undone. That code is gone.
 
-**Tests.** `SoundBackupTest.aLaterFullBackupOfAnotherHistoryTakesNoLandingFromTheCut`. `SoundBackupTest.knownIssueALaterFullBackupOfAnotherHistoryTakesADeclineFromTheCut` shows what is still open, and is expected to fail.
+**Not chosen.** The catalog's checksum does not tell the histories apart if no event fell between the copy of the disks and the backup. Refusing each `--full` whose anchors are pruned would stop every weekly backup.
+
+**Cost.** A restore with later chains reads their shards up to three times more, and its own once more. Such a `--full` is still taken, and restores by itself. A restore that an earlier build began must start anew.
+
+**Tests.** In `SoundBackupTest`: `aLaterFullBackupOfAnotherHistoryTakesNoLandingFromTheCut`, `norDoesItTakeADeclineOrListItsOwnNamesAsUndone` and `aCutThatTwoHistoriesHaveIsRefused`.

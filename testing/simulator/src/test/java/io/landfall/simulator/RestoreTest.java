@@ -26,6 +26,8 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// A cluster while it is being restored, and what it has besides keys and outcomes afterwards.
 class RestoreTest {
@@ -122,28 +124,23 @@ class RestoreTest {
         assertThat(restored.lookUp("pay").getReason()).isEqualTo(Reason.RESOLVED);
     }
 
-    /// See "A restore overwrites a name that is resolved just as it begins" among the known issues.
     @Test
-    void knownIssueANameThatIsResolvedJustBeforeTheClusterIsShutIsOverwritten() throws IOException {
+    void aNameThatIsResolvedJustBeforeTheClusterIsShutStopsEveryRun() throws IOException {
         old.access.create("money");
         old.commit("pay", "money");
         old.backUp(folder);
         SimulatedAccess raced = restored.newAccess();
-        AtomicBoolean wasCalledLost = new AtomicBoolean();
         raced.beforeStep = step -> {
-            if (step.getShut() && !wasCalledLost.get()) {
-                Outcome resolved = restored.call("resolve { id: 'pay' }").getOutcome();
-                wasCalledLost.set(resolved.getReason() == Reason.RESOLVED);
+            if (step.getShut()) {
+                assertThat(restored.call("resolve { id: 'pay' }").getOutcome().getReason())
+                        .isEqualTo(Reason.RESOLVED);
             }
         };
 
-        BackupScene.restore(raced, folder, new Target.Latest());
-
-        assertThat(wasCalledLost).isTrue();
-        Outcome.Kind outcome = restored.lookUp("pay").getOutcome();
-        assertThatThrownBy(() -> assertThat(outcome).isEqualTo(Outcome.Kind.LOST))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("COMMITTED");
+        assertThatThrownBy(() -> BackupScene.restore(raced, folder, new Target.Latest()))
+                .hasMessageContaining("resolved or declined");
+        assertThatThrownBy(() -> restored.restore(folder, new Target.Latest()))
+                .hasMessageContaining("resolved or declined");
     }
 
     @Test
@@ -264,9 +261,9 @@ class RestoreTest {
                 .hasMessageContaining("clock went back");
     }
 
-    /// See "`restore --time` misses a clock that went back between two full backups" among the known issues.
-    @Test
-    void knownIssueATimeThatTheClocksPassedTwiceBetweenFullBackupsTakesTheLaterOne() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {10, 45})
+    void soIsOneThatTheyPassedTwiceBetweenFullBackups(int secondsAfterTheStep) throws IOException {
         old.access.create("money");
         old.backUp(folder);
         Instant time =
@@ -274,13 +271,12 @@ class RestoreTest {
         old.pass(20);
         old.commit("mistake", "money");
         old.cluster.members().forEach(host -> host.machine.skewClocks(-60_000_000, 1));
-        old.pass(10);
+        old.pass(secondsAfterTheStep);
         old.backUpInFull(folder);
 
-        restored.restore(folder, new Target.AtTime(time));
-
-        long mistakes = restored.counter("money");
-        assertThatThrownBy(() -> assertThat(mistakes).isZero()).isInstanceOf(AssertionError.class);
+        assertThatThrownBy(() -> restored.restore(folder, new Target.AtTime(time)))
+                .hasMessageContaining("clock went back");
+        assertThat(restored.restore(folder, new Target.Before("mistake"))).containsExactly("mistake");
     }
 
     private void putToExpire(String key, int seconds) {

@@ -13,6 +13,7 @@ import io.landfall.backup.BackupFolder;
 import io.landfall.backup.Target;
 import io.landfall.simulator.world.Machine;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -173,9 +174,8 @@ class SoundBackupTest {
         assertThat(restored.add("pay~2", "money").getReason()).isEqualTo(Reason.OTHER_ATTEMPT);
     }
 
-    /// See "A full backup can join a folder of another history" among the known issues.
     @Test
-    void knownIssueALaterFullBackupOfAnotherHistoryTakesADeclineFromTheCut() throws IOException {
+    void norDoesItTakeADeclineOrListItsOwnNamesAsUndone() throws IOException {
         old.access.create("money");
         old.retain("feed { seconds: 20 }");
         List<Machine.Image> copies = copyDisks();
@@ -189,12 +189,29 @@ class SoundBackupTest {
         old.pass(120);
         old.backUpInFull(folder);
 
-        restored.restore(folder.resolve("full-000001"), new Target.AtCut(cut));
+        assertThatThrownBy(() -> restored.restore(folder, new Target.AtCut(cut)))
+                .hasMessageContaining("old copies of its disks")
+                .hasMessageEndingWith("name " + folder.resolve("full-000001"));
+        assertThat(restored.restore(folder.resolve("full-000001"), new Target.AtCut(cut)))
+                .isEmpty();
+        assertThat(restored.lookUp("pay").getReason()).isEqualTo(Reason.DECLINED);
+    }
 
-        Reason reason = restored.lookUp("pay").getReason();
-        assertThatThrownBy(() -> assertThat(reason).isEqualTo(Reason.DECLINED))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("UNDONE");
+    @Test
+    void aCutThatTwoHistoriesHaveIsRefused() throws IOException {
+        old.access.create("money");
+        List<Machine.Image> copies = copyDisks();
+        old.backUp(folder);
+        old.pass(60);
+        old.backUp(folder);
+        returnTo(copies);
+        long cut = old.backUp(folder.resolve("other"));
+        Files.move(folder.resolve("other/full-000001"), folder.resolve("full-000002"));
+        old.pass(20);
+        old.backUp(folder);
+
+        assertThatThrownBy(() -> restored.restore(folder, new Target.AtCut(cut + 10)))
+                .hasMessageContaining("name the folder that you mean");
     }
 
     @Test

@@ -12,6 +12,13 @@ public class BackupException extends RuntimeException {
         }
     }
 
+    /// Two chains of a folder are of different histories of their cluster.
+    static final class OtherHistory extends BackupException {
+        OtherHistory(String message) {
+            super(message);
+        }
+    }
+
     public BackupException(String message) {
         super(message);
     }

@@ -124,6 +124,12 @@ public final class BackupFolder {
         return readable().reversed().stream().filter(chain -> chain.bytes() > 0).findFirst();
     }
 
+    List<Chain> readableBefore(Chain chain) {
+        return readable().stream()
+                .takeWhile(each -> !each.folder().equals(chain.folder()))
+                .toList();
+    }
+
     void requireOnlyOf(String cluster) {
         for (Chain chain : readable()) {
             if (!chain.cluster().equals(cluster)) {

@@ -55,6 +55,11 @@ final class BatchSender {
         groups.put(number, group);
     }
 
+    /// Whether an earlier run has loaded anything into the group. Call after [#begin].
+    boolean wasLoaded(int number) {
+        return requireNonNull(groups.get(number)).before.getBatches() > 0;
+    }
+
     void add(int number, Consumer<Encoder> rows) {
         Group group = requireNonNull(groups.get(number));
         int before = group.gathered.size();

@@ -20,6 +20,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -78,6 +79,10 @@ public final class Chain {
 
     public RestorePoint last() {
         return manifest.last;
+    }
+
+    boolean hasCut(long number) {
+        return isFinished() && number >= first().cut() && number <= last().cut();
     }
 
     Path file(int index) {
@@ -182,6 +187,14 @@ public final class Chain {
                         visitor.visit(frame.group(), position, LedgerRecords.readEntry(in));
                     }
                 });
+    }
+
+    /// Visits what had landed when the shards' rows were copied.
+    void forEachLandedRow(Consumer<LedgerRecords.Landed> visitor) {
+        read(
+                bytes(),
+                frame -> !frame.isLog() && frame.group() <= ledgerShards(),
+                (_, rows) -> LedgerRecords.forEachLanded(new Decoder(rows), visitor));
     }
 
     /// Visits the wanted frames among its first bytes, in order, once each has passed its checksum.

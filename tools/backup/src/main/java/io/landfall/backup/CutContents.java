@@ -1,7 +1,6 @@
 package io.landfall.backup;
 
 import io.landfall.api.BackupCatalog;
-import io.landfall.api.BackupCollection;
 import io.landfall.core.collection.CollectionRecords;
 import io.landfall.core.collection.CutReplay;
 import io.landfall.core.ledger.LedgerRecords;
@@ -73,9 +72,7 @@ final class CutContents implements RestoreContents {
     /// number, and those outcomes would name that.
     @Override
     public List<String> collections() {
-        List<String> names = new ArrayList<>(catalog().getCollectionsList().stream()
-                .map(BackupCollection::getName)
-                .toList());
+        List<String> names = new ArrayList<>(Manifest.namesIn(catalog()));
         for (int group = chain.ledgerShards() + names.size() + 1; group <= survey.highestGroup(); group++) {
             names.add("unknown-" + group + "-" + Long.toHexString(chain.manifest.id));
         }
@@ -144,11 +141,6 @@ final class CutContents implements RestoreContents {
             bytesRead.accept((long) Frame.HEAD_BYTES + records.length);
         });
         extents.stream().skip(1).forEachOrdered(later -> readLater(later, ledger));
-        if (extents.size() > 1) {
-            extents.getFirst()
-                    .readShards((frame, records) -> ledger.shard(frame.group())
-                            .repeatLandings(frame.isLog(), frame.after(), new Decoder(records)));
-        }
         ledger.finish();
     }
 

@@ -4,7 +4,6 @@ import io.landfall.core.ledger.LedgerRecords;
 import io.landfall.core.model.Cut;
 import io.landfall.core.model.TransactionId;
 import io.landfall.core.wire.Bytes;
-import io.landfall.core.wire.Decoder;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,12 +32,40 @@ final class CutFinder {
         };
     }
 
+    /// Throws if the target may as well mean a point of an older chain, or one between two chains.
+    void requireOneMeaning(Cut found, Chain chain, List<Chain> older) {
+        if (target instanceof Target.AtCut(long number)) {
+            for (Chain other : older) {
+                if (other.hasCut(number)) {
+                    throw new BackupException(
+                            "cut " + number + " is in both " + other.folder() + " and " + chain.folder()
+                                    + ", so the cluster must have been started from old copies of its disks between them; name the folder that you mean");
+                }
+            }
+        } else if (target instanceof Target.AtTime(Instant time)) {
+            for (Chain other : older) {
+                if (other.last().millis() > found.millis()) {
+                    throw wentBack(time, other.last() + " is an earlier one", found);
+                }
+            }
+            // Only the outcomes have times from between two chains.
+            chain.forEachLandedRow(landed -> {
+                Instant began = Instant.ofEpochMilli(landed.outcome().stamp().millis());
+                if (began.isAfter(time)) {
+                    throw wentBack(time, "it holds '" + landed.id() + "', of " + began, found);
+                }
+            });
+        }
+    }
+
+    private static BackupException wentBack(Instant time, String evidence, Cut found) {
+        return new BackupException("the cluster's clock went back: " + time + " may mean "
+                + new RestorePoint(found.number(), found.millis()) + ", but " + evidence
+                + "; choose with --cut, or use --before");
+    }
+
     private static @Nullable Cut numbered(Chain chain, long number) {
-        return chain.isFinished()
-                        && number >= chain.first().cut()
-                        && number <= chain.last().cut()
-                ? chain.cut(number)
-                : null;
+        return chain.hasCut(number) ? chain.cut(number) : null;
     }
 
     private static @Nullable Cut takenBy(Chain chain, Instant time) {
@@ -71,14 +98,13 @@ final class CutFinder {
                 lacksIt.add(cut -> !cut.feedOf(shard).has(position));
             }
         });
-        chain.read(
-                chain.bytes(),
-                frame -> lacksIt.isEmpty() && !frame.isLog() && frame.group() <= chain.ledgerShards(),
-                (_, rows) -> {
-                    if (LedgerRecords.anyLanded(new Decoder(rows), isWanted)) {
-                        lacksIt.add(_ -> false);
-                    }
-                });
+        if (lacksIt.isEmpty()) {
+            chain.forEachLandedRow(landed -> {
+                if (isWanted.test(landed.id())) {
+                    lacksIt.add(_ -> false);
+                }
+            });
+        }
         hasLanded |= !lacksIt.isEmpty();
         return hasLanded ? chain.lastCut(chain.bytes(), lacksIt.isEmpty() ? _ -> true : lacksIt.getFirst()) : null;
     }

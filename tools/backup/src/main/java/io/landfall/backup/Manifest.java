@@ -104,6 +104,17 @@ final class Manifest {
         return catalog.getCollections(group - shards() - 1);
     }
 
+    /// In the order of their groups.
+    List<String> collectionNames() {
+        return namesIn(catalog);
+    }
+
+    static List<String> namesIn(BackupCatalog catalog) {
+        return catalog.getCollectionsList().stream()
+                .map(BackupCollection::getName)
+                .toList();
+    }
+
     long bytes() {
         return files.stream().mapToLong(length -> length).sum();
     }

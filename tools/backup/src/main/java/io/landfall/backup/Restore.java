@@ -1,7 +1,6 @@
 package io.landfall.backup;
 
 import io.landfall.api.BackupCatalog;
-import io.landfall.api.BackupCollection;
 import io.landfall.api.BackupRequest;
 import io.landfall.api.BackupResponse;
 import io.landfall.api.RestoreBatch;
@@ -166,12 +165,17 @@ public final class Restore {
         batches.begin(Cut.DRIVER);
         contents.catalog().getRevokedTokensList().forEach(cluster::revoke);
         cluster.forEach(otherShards(), BatchSender.BATCHES_AT_ONCE, batches::begin);
+        // The first look spared a cluster that is in use. Only this one, at shards that are shut, can miss no name.
+        cluster.forEach(
+                IntStream.rangeClosed(1, ledgerShards).filter(shard -> !batches.wasLoaded(shard)),
+                BatchSender.BATCHES_AT_ONCE,
+                shard -> requireNoNames(cluster, shard));
         reporter.say(doing + ", with " + names.size() + (names.size() == 1 ? " collection." : " collections."));
         names.stream()
                 .skip(present.getCollectionsCount())
                 .forEach(name -> cluster.step(request().setNumberCollection(name)));
         BackupCatalog numbered = cluster.describe();
-        if (!namesIn(numbered).subList(0, names.size()).equals(names)) {
+        if (!Manifest.namesIn(numbered).subList(0, names.size()).equals(names)) {
             throw new BackupException(
                     "the backup's collections have changed since the restore began; restore into a new cluster");
         }
@@ -179,12 +183,6 @@ public final class Restore {
             batches.begin(group);
             var _ = cluster.step(request().setGroup(group).setRecordBirth(true));
         });
-    }
-
-    private static List<String> namesIn(BackupCatalog catalog) {
-        return catalog.getCollectionsList().stream()
-                .map(BackupCollection::getName)
-                .toList();
     }
 
     private void load(UndoneList undone, long bytes) {

@@ -9,6 +9,9 @@ import java.util.function.Supplier;
 
 /// The cut of a backup to restore, once it has passed every check that needs no cluster.
 public final class RestorePlan {
+    /// Raise it when the same pages come to give other batches, so that no restore is resumed across that change.
+    private static final long BATCHING_VERSION = 1;
+
     final CutContents contents;
 
     private final Chain chain;
@@ -31,8 +34,8 @@ public final class RestorePlan {
             if (finder.findIn(chain) instanceof Cut cut) {
                 reporter.begin("Verified", chain.bytes());
                 chain.verifyFiles(reporter::advance);
-                chains.addAll(soundSiblings(folder, reporter));
-                CutContents contents = new CutContents(extentsOf(chains), cut);
+                finder.requireOneMeaning(cut, chain, folder.readableBefore(chain));
+                CutContents contents = new CutContents(extentsOf(chains, folder, reporter), cut);
                 contents.check();
                 return new RestorePlan(contents, target);
             }
@@ -52,28 +55,24 @@ public final class RestorePlan {
                 "the backup has no " + wanted + "; `landfall backup list " + folder + "` shows what it has");
     }
 
-    private static List<Extent> extentsOf(List<Chain> chains) {
-        return chains.stream()
-                .filter(chain -> chain.bytes() > 0
-                        && chain.cluster().equals(chains.getFirst().cluster()))
-                .map(Extent::of)
-                .toList();
-    }
-
-    /// Naming one chain is how the operator gets past a later one that is damaged.
-    private static List<Chain> soundSiblings(BackupFolder folder, Reporter reporter) {
-        List<Chain> sound = new ArrayList<>();
-        for (Supplier<Chain> each : folder.laterSiblings()) {
+    /// Naming one chain is how the operator gets past a later one that is damaged, or of another history.
+    private static List<Extent> extentsOf(List<Chain> chains, BackupFolder folder, Reporter reporter) {
+        Lineage lineage = new Lineage(chains.getFirst());
+        try {
+            chains.stream().skip(1).forEachOrdered(lineage::add);
+        } catch (BackupException.OtherHistory other) {
+            throw new BackupException(other.getMessage() + "; to restore without that other history, name "
+                    + chains.getFirst().folder());
+        }
+        for (Supplier<Chain> sibling : folder.laterSiblings()) {
             try {
-                Chain later = each.get();
-                Extent.of(later).readShards((_, _) -> {});
-                sound.add(later);
-            } catch (BackupException damage) {
+                lineage.add(sibling.get());
+            } catch (BackupException unfit) {
                 reporter.say("A later full backup is left out, so names that only it knows will run as new: "
-                        + damage.getMessage());
+                        + unfit.getMessage());
             }
         }
-        return sound;
+        return lineage.extents();
     }
 
     public int ledgerShards() {
@@ -95,7 +94,9 @@ public final class RestorePlan {
     }
 
     private static long idOf(List<Extent> extents) {
-        return extents.stream().mapToLong(extent -> extent.chain().manifest.id).reduce(0, (all, id) -> all ^ id);
+        return extents.stream()
+                .mapToLong(extent -> extent.chain().manifest.id)
+                .reduce(BATCHING_VERSION, (all, id) -> all ^ id);
     }
 
     /// A restore that has begun keeps its cut and its pages, even if the backup has grown since.

@@ -12,6 +12,7 @@ import io.landfall.core.model.TransactionId;
 import io.landfall.core.runtime.GroupContext;
 import io.landfall.core.runtime.Metric;
 import io.landfall.core.runtime.ProposalBatcher;
+import io.landfall.core.runtime.RestoreLoader;
 import io.landfall.core.wire.Bytes;
 import java.util.function.Consumer;
 
@@ -34,7 +35,10 @@ final class LedgerRecordLoader {
 
     void unlessRefused(ReplyAddress from, TransactionId id, CallOrigin origin, Consumer<LedgerRecord> task) {
         withEntry(id, record -> {
-            if (hasExpired(id, record)) {
+            if (ledger.restore().isLoading()) {
+                // It began while this request waited for its record.
+                proposals.answer(from, RestoreLoader.RESTORING);
+            } else if (hasExpired(id, record)) {
                 refuseExpired(from, id, record);
             } else if (id.hasHighControlCharacter() && isNew(id, record)) {
                 proposals.answer(

@@ -6,6 +6,7 @@ import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToGroup;
 import io.landfall.core.model.Closure;
 import io.landfall.core.model.Cut;
+import io.landfall.core.model.Reason;
 import io.landfall.core.model.TransactionId;
 import io.landfall.core.model.TransactionOutcome;
 import io.landfall.core.runtime.GroupRows;
@@ -14,7 +15,7 @@ import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
 import java.util.function.BiPredicate;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 
 /// A shard's rows and its feed in the form that backups store, and that a restore loads: each is a key and an [IdRow].
 public final class LedgerRecords {
@@ -28,6 +29,25 @@ public final class LedgerRecords {
 
     /// A loss, a decline, the closing of a partial, or a note in a name's row.
     public record Other() implements FeedEntry {}
+
+    /// An attempt's outcome or a name's decline, in so far as it never changes.
+    ///
+    /// @param millis when the ledger took it up
+    public record Verdict(Bytes key, TransactionOutcome.Kind kind, Reason reason, long millis) {
+        /// The name expires once its shard's horizon is past this.
+        public long nameMillis() {
+            return IdKeys.millis(key);
+        }
+
+        public byte[] encode() {
+            return new Encoder()
+                    .bytes(key)
+                    .choice(kind)
+                    .choice(reason)
+                    .number(millis)
+                    .toArray();
+        }
+    }
 
     /// The key of an entry that is a [Cut].
     static final Bytes CUT_KEY = new Bytes(new byte[] {FeedRows.PREFIX});
@@ -54,15 +74,37 @@ public final class LedgerRecords {
                 && !IdKeys.isLastingCopy(row.key);
     }
 
-    /// Whether a page of rows has such an attempt as committed or partial.
-    public static boolean anyLanded(Decoder rows, Predicate<TransactionId> test) {
+    /// Visits the attempts that a page of rows has as committed or partial.
+    public static void forEachLanded(Decoder rows, Consumer<Landed> visitor) {
         while (rows.hasMore()) {
             IdRow row = IdRow.of(rows.bytes(), rows.array());
-            if (row.outcome != null && row.outcome.landed() && test.test(IdKeys.id(row.key))) {
-                return true;
+            if (row.outcome != null && row.outcome.landed()) {
+                visitor.accept(new Landed(IdKeys.id(row.key), row.outcome));
             }
         }
-        return false;
+    }
+
+    /// @param page of rows, or of a feed
+    public static void forEachVerdict(Decoder page, Consumer<Verdict> visitor) {
+        while (page.hasMore()) {
+            Bytes key = page.bytes();
+            byte[] stored = page.array();
+            if (key.equals(CUT_KEY) || IdKeys.isLastingCopy(key)) {
+                continue;
+            }
+            IdRow row = IdRow.of(key, stored);
+            if (row.outcome instanceof TransactionOutcome outcome) {
+                visitor.accept(new Verdict(
+                        key, outcome.kind(), outcome.reason(), outcome.stamp().millis()));
+            }
+            if (row.declined instanceof IdRow.Declined declined) {
+                visitor.accept(new Verdict(
+                        key,
+                        TransactionOutcome.Kind.LOST,
+                        Reason.DECLINED,
+                        declined.stamp().millis()));
+            }
+        }
     }
 
     /// Throws [Decoder.Malformed] unless a shard could load this batch, and then read its rows.

@@ -43,9 +43,6 @@ public final class RestoredShard {
     /// The names with an undone later attempt whose own row has yet to be met. A backup may end between the two.
     private final Set<Bytes> unmet = new TreeSet<>();
 
-    /// The names that landed in the cut, and whose row is a later one.
-    private final Set<Bytes> amended = new HashSet<>();
-
     /// @param cut the shard's entries in it
     /// @param survey null if this is the survey
     RestoredShard(
@@ -93,24 +90,6 @@ public final class RestoredShard {
         }
     }
 
-    /// Gives the cut's landings again, after the later backups. If the cluster went back to old disks between two
-    /// backups, those may have called the same names lost.
-    ///
-    /// @param after as for [#addFeed], if the page is one of the feed
-    public void repeatLandings(boolean isFeed, long after, Decoder page) {
-        for (long position = after + 1; page.hasMore(); position++) {
-            Bytes key = page.bytes();
-            byte[] stored = page.array();
-            if (key.equals(LedgerRecords.CUT_KEY) || (isFeed && !cut.has(position)) || amended.contains(key)) {
-                continue;
-            }
-            IdRow row = IdRow.of(key, stored);
-            if (row.landedAttempt != 0 || (row.outcome != null && row.outcome.landed())) {
-                rows.accept(key.array(), stored);
-            }
-        }
-    }
-
     /// Gives the indexes of the partials, which are numbered afresh.
     void finish() {
         List.copyOf(unmet).forEach(name -> add(freed(new IdRow(name))));
@@ -145,7 +124,6 @@ public final class RestoredShard {
             keepLateFirstAttempt(row);
             return;
         }
-        amended.remove(key);
         TransactionId id = IdKeys.id(key);
         TransactionOutcome outcome = row.outcome;
         boolean isUndone = outcome != null && outcome.landed();
@@ -168,7 +146,6 @@ public final class RestoredShard {
     private void keepLateFirstAttempt(IdRow name) {
         if (name.outcome != null && mayFollowALanding(name.outcome)) {
             name.closure = open.contains(name.key) ? Closure.open() : name.closure;
-            amended.add(name.key);
             add(name);
         }
     }

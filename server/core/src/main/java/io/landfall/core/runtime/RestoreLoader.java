@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /// A leader's part in a restore: it logs each batch once, and in order.
 ///
-/// Invariant: from the first batch on, its [LeaderRole] serves no other message and decides nothing else. Once the last
+/// Invariant: from the first batch on, its [LeaderRole] serves only the restore and decides nothing else. Once the last
 /// is saved, a new role starts from the rows, as after an election. So nobody sees half a restore, and nothing that the
 /// leader knew before it survives.
 public final class RestoreLoader {
@@ -41,9 +41,11 @@ public final class RestoreLoader {
         return loading;
     }
 
-    /// Whether the message must go to [#receive], and not to the leader.
+    /// Whether the message must go to [#receive], and not to the leader. That still shows a restore whether it has
+    /// rows.
     public boolean takes(Message message) {
-        return message instanceof ToGroup.Load || loading;
+        return message instanceof ToGroup.Load
+                || (loading && !(message instanceof ToGroup.CopyRows rows && !rows.needsFeed()));
     }
 
     /// @param isUnused whether a restore may begin
