@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
 /// ```
 public final class DataFolder implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
-    static final int FORMAT = 10;
+    static final int FORMAT = 11;
     /// The rows and entries changed while this was the number. Only the later layout is read, see [#isRead].
     private static final int OLDEST_FORMAT = 4;
 
