@@ -106,6 +106,7 @@ class NodeReporterTest {
                 false,
                 behind,
                 false,
+                false,
                 none,
                 none,
                 none,

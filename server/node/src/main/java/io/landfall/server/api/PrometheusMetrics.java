@@ -147,7 +147,10 @@ final class PrometheusMetrics {
         gauge("groups_held", "Groups with a member here.", status.getGroupsHeld());
         gauge("groups_led", "Groups that it leads.", status.getGroupsLed());
         gauge("groups_without_leader", "Its groups that it knows no leader of.", status.getGroupsWithoutLeader());
-        gauge("groups_catching_up", "Its groups that are copying, or unconfirmed.", status.getGroupsCatchingUp());
+        gauge(
+                "groups_catching_up",
+                "Its groups that are copying, lagging or unconfirmed.",
+                status.getGroupsCatchingUp());
         gauge("groups_moving", "Its groups that are changing members.", status.getGroupsMoving());
         gauge("waiting_for", "Nodes that a cold start waits for.", status.getWaitingForCount());
     }

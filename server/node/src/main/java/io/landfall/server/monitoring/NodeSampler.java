@@ -124,10 +124,19 @@ public final class NodeSampler {
                 .filter(group -> !group.catchingUp() && !group.lacksALeader())
                 .map(Groups.Status::group)
                 .toList();
-        boolean counts = knewItsGroups && held.stream().noneMatch(Groups.Status::catchingUp) && !groups.isFenced();
+        List<Integer> lagging = held.stream()
+                .filter(Groups.Status::lagging)
+                .map(Groups.Status::group)
+                .toList();
+        boolean counts = knewItsGroups
+                && lagging.isEmpty()
+                && held.stream().noneMatch(Groups.Status::catchingUp)
+                && !groups.isFenced();
         NodeOverview.State state = counts ? NodeOverview.State.SERVING : NodeOverview.State.CATCHING_UP;
         return Survey.Node.newBuilder()
                 .addAllGroupsCounted(counted)
+                .addAllGroupsLagging(lagging)
+                .addAllUnheard(groups.unheard())
                 .setStalled(held.stream().anyMatch(group -> group.silent().contains(self)))
                 .setOverview(NodeOverview.newBuilder()
                         .setId(self)

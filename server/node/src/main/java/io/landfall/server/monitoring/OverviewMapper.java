@@ -8,6 +8,7 @@ import io.landfall.api.NodeOverview;
 import io.landfall.api.OverviewRequest;
 import io.landfall.api.Rates;
 import io.landfall.api.Survey;
+import io.landfall.api.VotersInTouch;
 import io.landfall.core.directory.Catalog;
 import io.landfall.server.metrics.LatencyPhase;
 import java.util.Comparator;
@@ -15,9 +16,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.HdrHistogram.Histogram;
-import org.jspecify.annotations.Nullable;
 
 /// Turns a survey of the nodes into what a client is shown.
 public final class OverviewMapper {
@@ -70,6 +71,7 @@ public final class OverviewMapper {
             List<Survey.Group> led) {
         Map<Integer, Survey.Group> leaders = new HashMap<>();
         led.forEach(group -> leaders.merge(group.getId(), group, (a, b) -> a.getTerm() > b.getTerm() ? a : b));
+        IntFunction<Survey.Node> said = node -> nodes.getOrDefault(node, Survey.Node.getDefaultInstance());
         int leastSpare = Integer.MAX_VALUE;
         for (Catalog.Group group : catalog.groups()) {
             Survey.Group leader = leaders.get(group.id());
@@ -79,14 +81,16 @@ public final class OverviewMapper {
                     .filter(voter -> leader == null
                             || !leader.getSilentList().contains(voter)
                             || voter == leader.getOverview().getLeader())
-                    .filter(voter -> counts(nodes.get(voter), group.id()))
+                    .filter(voter -> said.apply(voter).getGroupsCountedList().contains(group.id()))
                     .toList();
-            int spare = able.size() - (voters.size() / 2 + 1);
-            int unreliable = (int) able.stream()
-                    .filter(voter -> isStalledOrStopping(nodes.get(voter)))
-                    .count();
-            leastSpare = Math.min(leastSpare, spare - unreliable);
-            boolean serving = leader != null && spare >= 0;
+            int majority = voters.size() / 2 + 1;
+            List<Integer> reliable = able.stream()
+                    .filter(voter -> isReliable(said.apply(voter), group.id()))
+                    .toList();
+            int inTouch =
+                    VotersInTouch.count(reliable, voter -> said.apply(voter).getUnheardList());
+            leastSpare = Math.min(leastSpare, inTouch - majority);
+            boolean serving = leader != null && able.size() >= majority;
             overview.setGroupsNotServing(overview.getGroupsNotServing() + (serving ? 0 : 1));
             if (catalog.isCollection(group.id())) {
                 overview.addCollections(
@@ -98,12 +102,10 @@ public final class OverviewMapper {
         overview.setFailuresTolerated(Math.max(0, leastSpare));
     }
 
-    private static boolean isStalledOrStopping(Survey.@Nullable Node node) {
-        return node != null && (node.getStalled() || node.getOverview().getState() == NodeOverview.State.STOPPING);
-    }
-
-    private static boolean counts(Survey.@Nullable Node node, int group) {
-        return node != null && node.getGroupsCountedList().contains(group);
+    private static boolean isReliable(Survey.Node node, int group) {
+        return !node.getStalled()
+                && node.getOverview().getState() != NodeOverview.State.STOPPING
+                && !node.getGroupsLaggingList().contains(group);
     }
 
     /// Leaves out every collection, key and transaction that the caller may not read, and the keys it did not ask for.

@@ -35,6 +35,9 @@ public final class HealthMonitor {
     /// After a long pause or a cut a node has much to catch up on, and what it knows of leaders is out of date.
     private static final int WAKING_TICKS = 40;
 
+    /// As long as a leader waits before it calls a voter silent.
+    private static final int UNHEARD_TICKS = 50;
+
     private final int self;
     private final Loop loop;
     private final Network network;
@@ -44,6 +47,7 @@ public final class HealthMonitor {
     private final PeerComparison comparison = new PeerComparison();
     private final Map<Integer, PeerHealth> peers = new TreeMap<>();
     private final Map<Integer, Long> readmittedNanos = new TreeMap<>();
+    private final Map<Integer, Long> silentSince = new TreeMap<>();
     private final Map<Integer, Set<Integer>> watchedByLoop = new TreeMap<>();
     private Map<Integer, Symptom> accused = Map.of();
     private Probe.Report report = Probe.Report.NONE;
@@ -203,7 +207,14 @@ public final class HealthMonitor {
                                 .add(node));
             }
         });
-        view = new HealthView(shunning.shunned(), isCutOff, shunned, Map.copyOf(readmittedNanos), silentTo);
+        view = new HealthView(shunning.shunned(), isCutOff, shunned, Map.copyOf(readmittedNanos), silentTo, unheard());
+    }
+
+    private List<Integer> unheard() {
+        silentSince.keySet().retainAll(silent);
+        return silent.stream()
+                .filter(node -> now - silentSince.computeIfAbsent(node, _ -> now) >= UNHEARD_TICKS)
+                .toList();
     }
 
     /// Call on the loop that the message came to.

@@ -12,13 +12,15 @@ import org.jspecify.annotations.Nullable;
 /// @param shunned the peers that say they are shunned
 /// @param readmittedNanos when each peer last ceased to be
 /// @param silentTo for each peer that is silent to this node, all the nodes that find it so
+/// @param unheard the peers that have been silent to this node for longer than a pause explains
 public record HealthView(
         @Nullable Symptom own,
         boolean isCutOff,
         Set<Integer> shunned,
         Map<Integer, Long> readmittedNanos,
-        Map<Integer, Set<Integer>> silentTo) {
-    static final HealthView SOUND = new HealthView(null, false, Set.of(), Map.of(), Map.of());
+        Map<Integer, Set<Integer>> silentTo,
+        List<Integer> unheard) {
+    static final HealthView SOUND = new HealthView(null, false, Set.of(), Map.of(), Map.of(), List.of());
 
     /// Whether it does not answer this node, nor a majority of these voters. They can then elect another leader.
     public boolean isSilentToMost(int node, List<Integer> voters) {

@@ -70,6 +70,7 @@ final class MicroRaftAdapter
     private boolean stopped;
     /// The highest commit index in a request that the fast path did not take, as it takes none that leaves a gap.
     private long heardCommitted;
+    private long ticksSinceLevel = TimeoutTicks.LEADER_TIMEOUT;
 
     MicroRaftAdapter(RaftMember member, List<LogEntry> uncommitted) {
         this.member = member;
@@ -286,6 +287,8 @@ final class MicroRaftAdapter
     }
 
     void tick() {
+        boolean hearsALeader = state.leader() != null && elections.silentTicks() <= TimeoutTicks.HEARTBEAT;
+        ticksSinceLevel = leader != null || (hearsALeader && holdsAllCommitted()) ? 0 : ticksSinceLevel + 1;
         if (leader != null) {
             run(leader::tick);
             return;
@@ -312,6 +315,15 @@ final class MicroRaftAdapter
 
     boolean lacksCommittedEntries() {
         return log.committed() < heardCommitted;
+    }
+
+    /// A sound follower lacks committed entries too, for moments.
+    boolean isLagging() {
+        return ticksSinceLevel >= TimeoutTicks.LEADER_TIMEOUT && !holdsAllCommitted();
+    }
+
+    private boolean holdsAllCommitted() {
+        return log.index().last() >= heardCommitted;
     }
 
     List<LogEntry> uncommitted() {

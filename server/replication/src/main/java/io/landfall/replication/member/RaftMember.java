@@ -554,6 +554,7 @@ final class RaftMember {
                 machine.appliedIndex(),
                 isCatchingUp(),
                 consensus != null && consensus.lacksCommittedEntries(),
+                consensus != null && consensus.isLagging(),
                 isNewcomer(),
                 silent(),
                 leader() instanceof RaftLeader leader ? leader.unaware() : List.of(),

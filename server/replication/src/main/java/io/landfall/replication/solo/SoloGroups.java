@@ -190,6 +190,11 @@ public final class SoloGroups implements Groups {
     }
 
     @Override
+    public List<Integer> unheard() {
+        return List.of();
+    }
+
+    @Override
     public Optional<Symptom> shunnedFor() {
         return Optional.empty();
     }

@@ -58,6 +58,7 @@ final class SoloMember {
                 false,
                 false,
                 false,
+                false,
                 none,
                 none,
                 none,
