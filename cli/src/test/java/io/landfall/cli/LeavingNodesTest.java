@@ -2,7 +2,6 @@ package io.landfall.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.landfall.api.GroupStatus;
 import io.landfall.api.NodeInfo;
@@ -83,16 +82,15 @@ class LeavingNodesTest {
         }
     }
 
-    /// See "`replace` can name a replacement that never happened" among the known issues. Node 0 is older than node 1.
     @Test
-    void knownIssueAnyMemberPassesForTheReplacementOfARetiredNode() {
+    void theDirectoryJudgesWhetherAReplaceIsARepeat() {
         try (Admins admins = new Admins()) {
             Replacement replacement = new Replacement(admins, List.of(member.address()), 1);
             assertThat(replacement.requireDead().getRetired()).as("the scene").isTrue();
 
-            Throwable refusal = catchThrowable(() -> replacement.decide(member.address()));
+            replacement.decide(member.address());
 
-            assertThatThrownBy(() -> assertThat(refusal).isNotNull()).isInstanceOf(AssertionError.class);
+            assertThat(member.orderVersions).hasSize(1);
         }
     }
 

@@ -43,10 +43,8 @@ public final class Replacement {
                 .orElseThrow(() -> new ClusterException(
                         "no node answers at " + replacementApi + "; start one there with an empty data folder"));
         Health health = Health.ask(admins, cluster);
-        if (replacement.getState() != NodeStatus.State.EMPTY) {
-            if (isLeaving(old) && health.cluster().equals(Optional.of(replacement.getCluster()))) {
-                return;
-            }
+        boolean mayBeARepeat = isLeaving(old) && health.cluster().equals(Optional.of(replacement.getCluster()));
+        if (replacement.getState() != NodeStatus.State.EMPTY && !mayBeARepeat) {
             throw new ClusterException("the node at " + replacementApi
                     + " already belongs to a cluster; start one with an empty data folder");
         }

@@ -43,6 +43,7 @@ public final class Catalog {
                 case Retained retained -> retained.retention.write(out.number(24));
                 case Restore restore -> restore.writeFields(out.number(25));
                 case DrainOrder order -> out.number(9).number(order.node).flag(order.force);
+                case Replaced replaced -> out.number(40).number(replaced.node).number(replaced.by);
                 case Heap heap -> out.number(12).number(heap.node).number(heap.mostGroups);
                 case PreferredZones preferred -> out.number(16).list(preferred.zones, (zone, to) -> to.text(zone));
                 case Homes homes -> out.number(17).integers(homes.groups).integers(homes.nodes);
@@ -63,6 +64,7 @@ public final class Catalog {
                 case 24 -> new Retained(Retention.read(in));
                 case 25 -> Restore.readFields(in);
                 case 9 -> new DrainOrder(in.integer(), in.flag());
+                case 40 -> new Replaced(in.integer(), in.integer());
                 case 12 -> new Heap(in.integer(), in.integer());
                 case 13 -> new Settled(in.integer());
                 case 14 -> new Missed(in.integer(), in.integers(), in.integers());
@@ -241,6 +243,9 @@ public final class Catalog {
     /// @param force whether its groups may go where they would not survive the loss of a zone
     public record DrainOrder(int node, boolean force) implements Event {}
 
+    /// The operator has given a dead node's place to a new one. Only this tells a repeat of that order from another.
+    public record Replaced(int node, int by) implements Event {}
+
     /// The node's heap holds this many groups. Later leaders of the directory go by it while the node is down.
     public record Heap(int node, int mostGroups) implements Event {}
 
@@ -272,6 +277,7 @@ public final class Catalog {
     private final Set<String> revokedTokens = new HashSet<>();
     private final Map<Integer, Long> runs = new HashMap<>();
     private final Map<Integer, Ordered> drainOrders = new HashMap<>();
+    private final Set<Replaced> replacements = new HashSet<>();
     private final Map<Integer, Integer> heaps = new HashMap<>();
     /// Every peer address that has been on record, with the nodes that have had it.
     private final Map<String, List<Integer>> peerOwners = new HashMap<>();
@@ -325,6 +331,7 @@ public final class Catalog {
         next.preferredZones = preferredZones;
         next.preferenceVersion = preferenceVersion;
         next.drainOrders.putAll(drainOrders);
+        next.replacements.addAll(replacements);
         next.heaps.putAll(heaps);
         next.peerOwners.putAll(peerOwners);
         next.moves.copy(moves);
@@ -342,6 +349,7 @@ public final class Catalog {
                     next.groupsAtRestore = next.groups.size();
                 }
                 case DrainOrder order -> next.drainOrders.put(order.node, new Ordered(made, order.force));
+                case Replaced replaced -> next.replacements.add(replaced);
                 case Heap heap -> next.heaps.put(heap.node, heap.mostGroups);
                 case Revocation revocation -> next.revokedTokens.add(revocation.tokenId);
                 case Node node -> {
@@ -528,6 +536,10 @@ public final class Catalog {
     /// The version that the last [PreferredZones] made.
     int preferenceVersion() {
         return preferenceVersion;
+    }
+
+    boolean wasReplaced(int node, int by) {
+        return replacements.contains(new Replaced(node, by));
     }
 
     Ordered lastDrainOrder(int node) {

@@ -104,7 +104,8 @@ final class InitialPlacer {
         List<Event> events = new ArrayList<>(List.of(
                 new Catalog.DrainOrder(dead.id(), changesZone),
                 dead.as(Node.State.DRAINING),
-                fresh.inCell(dead.cell())));
+                fresh.inCell(dead.cell()),
+                new Catalog.Replaced(dead.id(), fresh.id())));
         List<Node> nodes = catalog.with(events).nodes();
         boolean zonesCount = changesZone && new CellPlanner(nodes).surviveAnyZone();
         for (Group group : catalog.groups()) {

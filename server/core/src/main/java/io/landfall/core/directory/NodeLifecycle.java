@@ -109,11 +109,15 @@ final class NodeLifecycle {
         Node dead = nodes().get(request.dead());
         Optional<Node> known = usingAnAddressOf(request.fresh());
         boolean isLeaving = dead.retired() || dead.state() == Node.State.DRAINING;
-        if (isLeaving && known.filter(node -> node.id() > dead.id()).isPresent()) {
+        if (isLeaving
+                && known.filter(node -> scheduler.catalog().wasReplaced(dead.id(), node.id()))
+                        .isPresent()) {
             return DONE;
         }
         if (isLeaving) {
-            return invalid("node " + dead.id() + " has already been replaced or drained; join the new node instead");
+            return invalid("node " + dead.id() + " has already been replaced or drained"
+                    + known.map(node -> ", and node " + node.id() + " is not on record as its replacement")
+                            .orElse("; join the new node instead"));
         }
         if (known.isPresent()) {
             return invalid("that address belongs to node " + known.get().id()

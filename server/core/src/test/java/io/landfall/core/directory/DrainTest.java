@@ -152,6 +152,22 @@ class DrainTest {
     }
 
     @Test
+    void onlyTheNodeThatTookItsPlaceIsADeadNodesReplacement() {
+        Fleet fleet = fleet(9);
+        Replace replace = fleet.replacement(4, "z1");
+        assertThat(fleet.ask(replace)).isInstanceOf(ToGateway.Done.class);
+        Replace byALaterMember = fleet.replacement(4, "z1");
+        fleet.join("z1", "later");
+        fleet.startNewTerm();
+
+        assertThat(fleet.ask(replace)).as("a repeat").isInstanceOf(ToGateway.Done.class);
+        assertThat(fleet.ask(byALaterMember))
+                .isInstanceOfSatisfying(
+                        ToGateway.Declined.class,
+                        refusal -> assertThat(refusal.message()).contains("node 10 is not on record"));
+    }
+
+    @Test
     void aNodeOfAZoneThatIsGoneCanBeReplacedInAnother() {
         Fleet fleet = fleet(9);
         fleet.silent.addAll(zoneOf(2, 9));

@@ -518,7 +518,12 @@ public final class CatalogCache {
         Set<Integer> rehomed = new TreeSet<>();
         for (Catalog.Event event : news) {
             switch (event) {
-                case Catalog.Revocation _, Catalog.Run _, Catalog.Retained _, Catalog.DrainOrder _, Catalog.Heap _ -> {}
+                case Catalog.Revocation _,
+                        Catalog.Run _,
+                        Catalog.Retained _,
+                        Catalog.DrainOrder _,
+                        Catalog.Replaced _,
+                        Catalog.Heap _ -> {}
                 case Catalog.Settled _, Catalog.Missed _, Catalog.Term _, Catalog.PreferredZones _ -> {}
                 case Catalog.Node node -> platform.network().locate(node.id(), node.peer());
                 case Catalog.Group group -> changed(group, before);
