@@ -1,16 +1,14 @@
 # A start during read errors set an intact log aside
 
 - **Found by:** a tester of the [fix for tables](read-errors-ended-the-cluster.md).
-- **Symptom:** three nodes started while every read in `log/` failed for 20 s. They renamed their segments `*.damaged`, and every group refused work for good.
-- **Cause:** a sector that failed for 2.5 s was read as zeros, whatever the rest of the disk did.
-- **Fix:** it is given as zeros only if `log/NEWEST` can then be read, and the sector fails again after that. If `NEWEST` fails too, the read throws. The node stops with its segments in place, and its supervisor starts it again.
-- **Not chosen:** stopping at every read error. One bad sector would then need an operator, where it now heals from peers.
-- **Cost:** if a segment and `NEWEST` both have lasting bad sectors, starts and `export` fail until the operator deletes `NEWEST`, as the message says. A bad sector is tried twice more.
-- **Tests:** `aDiskThatFailsOtherReadsTooIsNotDamage` and `anOutageThatEndsJustAsTheDiskIsCheckedIsNotDamage`, in `FileReadRetriesTest`.
-
-## Still open
-
-Passing errors still count as damage if they spare `NEWEST`, if that is absent or cannot be dropped from the page cache, or if they fail the opening or renaming of a segment.
-One node cannot tell those from bad sectors. The full fix is that of the tables: keep the segments, count as lost, and read them again until peers confirm a copy.
-That was not tried, for lack of time: a replay happens once, and new blocks take the positions of those that it could not read.
-`FileReadRetriesTest.knownIssueAPassingErrorOfSegmentsAloneIsTakenForDamage` shows the first case.
+- **Symptom:** three nodes started while reads of their segments failed for 20 s. They renamed those `*.damaged`, and every group refused work for good.
+- **Cause:** a read, open or rename that failed for 2.5 s counted as damage.
+- **Fix:** a start tries such a call again until it works, or until all the node's groups are known to serve without it. The same rule holds for `identity`.
+  - Meanwhile the node answers each hello with `NEEDS_COPIES`, and takes no other part.
+  - Each caller then sends a `CopyOffer`: the groups in which that node may vote, and those of them that a majority has just confirmed the caller to lead.
+  - The node gives up once the offers cover every group, and one comes from a catalog that the directory has confirmed. Storage that falters under three members leaves their group without a leader, so none of them gives up.
+  - `landfall dev` has no peers, so it stops with its log in place.
+- **Tried first:** reading `log/NEWEST`, to tell a bad sector from a bad disk. Errors that spared that file still cost the log, and so did those of an open or a rename. No test of one disk can tell the two apart.
+- **Not chosen:** starting as a lost member and reading the log again later, as for tables. A replay happens once, and new blocks take the positions of those that it could not read.
+- **Cost:** a node with a lasting bad sector in its log or identity counts as down, and not as empty, until every one of its groups has a leader. So after a power cut it must be named in `proceed-without`, and one stopped group keeps it from its others. The hello has a new field and a new reply.
+- **Tests:** `threeNodesKeepFilesThatAloneFail` and `aLoneNodeWhoseIdentityNeverReadsIsRestored` in `ReadErrorsTest`, `ReceivedOffersTest`, and `DamagedDisksTest.aSectorThatCannotBeReadIsHealedLikeAnyDamage`.

@@ -28,6 +28,7 @@ import io.landfall.server.calls.ClientAnswer;
 import io.landfall.server.calls.ClientCall;
 import io.landfall.server.calls.RequestMapper;
 import io.landfall.server.catalog.CatalogCache;
+import io.landfall.server.catalog.CopyOfferer;
 import io.landfall.server.clock.MedianClock;
 import io.landfall.server.clock.QuorumClock;
 import io.landfall.server.common.ApiException;
@@ -140,6 +141,7 @@ public final class Node implements NodeService {
         relay.listen(Network.Channel.APPLICATION, dispatcher);
         detours.listen(dispatcher);
         catalog.start(groups, gateways.getFirst(), clusterClock);
+        platform.network().offerCopies(new CopyOfferer(catalog, first.loop(), members::confirmLeadership)::offerTo);
         catalog.whenGroupMoves(leaderCache::moved);
         leaderCache.whenGroupIsUnknown(catalog::refreshSoon);
         calls = new CallRouter(

@@ -51,7 +51,7 @@ public final class Authority {
     }
 
     public static Authority open(Path dir) throws IOException {
-        if (!Files.exists(dir.resolve("tokens.key"))) {
+        if (Files.notExists(dir.resolve("tokens.key"))) {
             throw new IOException(dir + " holds no authority: make one with `landfall certs`");
         }
         return new Authority(dir);
@@ -60,8 +60,8 @@ public final class Authority {
     /// Never replaces a key. Writes `admin.token` if there is none.
     public static Authority openOrCreate(Path dir, Duration adminLife) throws IOException, GeneralSecurityException {
         Files.createDirectories(dir);
-        if (!Files.exists(dir.resolve("ca.key")) && !Files.exists(dir.resolve("tokens.key"))) {
-            if (Files.exists(dir.resolve("ca.crt"))) {
+        if (Files.notExists(dir.resolve("ca.key")) && Files.notExists(dir.resolve("tokens.key"))) {
+            if (!Files.notExists(dir.resolve("ca.crt"))) {
                 throw new IOException(
                         dir + " holds a ca.crt without its key: name the authority's folder, or a new one");
             }
@@ -79,7 +79,7 @@ public final class Authority {
                     tokens.getPrivate().getEncoded());
         }
         Authority authority = open(dir);
-        if (!Files.exists(authority.adminToken())) {
+        if (Files.notExists(authority.adminToken())) {
             Issued admin = authority.issue("admin", List.of(Grant.parse("admin")), "", adminLife);
             Secrets.write(authority.adminToken(), admin.secret() + "\n");
         }

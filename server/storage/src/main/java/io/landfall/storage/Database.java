@@ -297,6 +297,9 @@ final class Database implements AutoCloseable {
     /// RocksDB would take a folder that has lost this file for a new one.
     private static void requireCurrentFile(Path folder) throws RocksDBException {
         String[] tables = folder.toFile().list((_, name) -> name.endsWith(".sst"));
+        if (tables == null && !Files.notExists(folder) && !Files.exists(folder.resolve("CURRENT"))) {
+            throw new RocksDBException(new Status(Status.Code.IOError, Status.SubCode.None, "it cannot be listed"));
+        }
         if (tables != null && tables.length > 0 && !Files.exists(folder.resolve("CURRENT"))) {
             throw new RocksDBException(new Status(Status.Code.Corruption, Status.SubCode.None, "CURRENT is missing"));
         }

@@ -3,6 +3,7 @@ package io.landfall.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -261,20 +262,25 @@ public final class RocksStore implements Store {
 
     @Override
     public boolean canSalvage() {
-        return !formerStates().isEmpty();
+        return formerStates().map(states -> !states.isEmpty()).orElse(true);
     }
 
     @Override
     public CompletableFuture<Optional<Import>> salvage(int group, byte[] stateKey, Predicate<byte[]> isWanted) {
         return supply(
                 salvaging,
-                () -> formerStates().stream()
+                () -> formerStates().orElse(List.of()).stream()
                         .flatMap(former -> Salvage.stage(former, this, group, stateKey, isWanted).stream())
                         .findFirst());
     }
 
-    private List<Path> formerStates() {
-        return SetAsideStates.ownIn(database.folder().resolveSibling("."));
+    /// Nothing while the disk does not say which there are.
+    private Optional<List<Path>> formerStates() {
+        try {
+            return Optional.of(SetAsideStates.ownIn(database.folder().resolveSibling(".")));
+        } catch (UncheckedIOException _) {
+            return Optional.empty();
+        }
     }
 
     @Override

@@ -13,7 +13,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;
@@ -59,7 +62,11 @@ public final class SetAsideFile {
         }
         sync(draft);
         int number = 1;
-        while (Files.exists(name(folder, group, number))) {
+        Set<Path> taken;
+        try (Stream<Path> files = Files.list(folder)) {
+            taken = files.collect(Collectors.toSet());
+        }
+        while (taken.contains(name(folder, group, number))) {
             number++;
         }
         Files.move(draft, name(folder, group, number), ATOMIC_MOVE);

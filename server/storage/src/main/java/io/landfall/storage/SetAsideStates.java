@@ -1,6 +1,7 @@
 package io.landfall.storage;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,14 +17,28 @@ public final class SetAsideStates {
     private SetAsideStates() {}
 
     /// Newest first. One with a log beside it was set aside because it may be another node's, and is left out.
+    ///
+    /// @throws UncheckedIOException if the disk does not say which there are
     public static List<Path> in(Path dataFolder) {
         Path all = dataFolder.resolve("set-aside");
         String[] numbers = all.toFile().list((_, name) -> name.matches("[0-9]{1,9}"));
+        if (numbers == null && !Files.notExists(all)) {
+            throw new UncheckedIOException(new IOException("cannot list " + all + ": check its disk and permissions"));
+        }
         return Stream.of(Objects.requireNonNullElse(numbers, new String[0]))
                 .sorted(Comparator.<String>comparingInt(Integer::parseInt).reversed())
                 .map(number -> all.resolve(number, "state"))
-                .filter(state -> Files.exists(state) && !Files.exists(state.resolveSibling("log")))
+                .filter(state -> exists(state) && !exists(state.resolveSibling("log")))
                 .toList();
+    }
+
+    private static boolean exists(Path path) {
+        boolean exists = Files.exists(path);
+        if (!exists && !Files.notExists(path)) {
+            throw new UncheckedIOException(
+                    new IOException("cannot look for " + path + ": check its disk and permissions"));
+        }
+        return exists;
     }
 
     /// Those of them that are known to belong with the node's log.

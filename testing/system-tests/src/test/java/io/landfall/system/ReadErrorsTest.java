@@ -8,13 +8,17 @@ import io.landfall.local.LocalNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /// Reads fail for a while under most nodes, and no byte is damaged.
 class ReadErrorsTest {
@@ -59,6 +63,67 @@ class ReadErrorsTest {
         assertThatItServes();
     }
 
+    @ParameterizedTest
+    @CsvSource({"read, */log/0*.log", "open, */log/0*.log", "rename, */log/0*.log", "read, */identity"})
+    void threeNodesKeepFilesThatAloneFail(String call, String paths, @TempDir Path temp) throws IOException {
+        writeAndKill(List.of(2, 3, 4));
+        Path failing = Files.createFile(temp.resolve("failing"));
+
+        start(List.of(2, 3, 4), failingFiles(failing, call, paths));
+        Await.until(
+                "each has run out of quick retries",
+                () -> sick.stream()
+                        .map(Command::errorsSoFar)
+                        .allMatch(Pattern.compile("keeps its data|damaged").asPredicate()));
+        Await.during(
+                "no copy is offered",
+                Duration.ofSeconds(4),
+                () -> sick.stream().noneMatch(node -> node.errorsSoFar().contains("damaged")));
+        Files.delete(failing);
+
+        assertThatItServes();
+    }
+
+    @Test
+    void aLoneNodeWhoseIdentityNeverReadsIsRestored(@TempDir Path temp) throws IOException {
+        writeAndKill(List.of(2));
+        Path failing = Files.createFile(temp.resolve("failing"));
+
+        start(List.of(2), failingFiles(failing, "read", "*/identity"));
+
+        awaitSaying("This is node 2");
+        assertThatItServes();
+    }
+
+    @Test
+    void anIdentityThatCannotBeLookedForIsNotTakenToBeAbsent(@TempDir Path temp) throws IOException {
+        writeAndKill(List.of(2));
+
+        start(List.of(2), failingFiles(Files.createFile(temp.resolve("failing")), "stat", "*/identity"));
+
+        Command node = sick.getFirst();
+        Await.until(
+                "it decides",
+                () -> Pattern.compile("is empty|cannot use")
+                        .matcher(node.errorsSoFar())
+                        .find());
+        assertThat(node.errorsSoFar()).contains("identity: Input/output error").doesNotContain("is empty");
+    }
+
+    private static Map<String, String> failingFiles(Path failing, String call, String paths) {
+        return Map.of(
+                "LD_PRELOAD",
+                Shim.compile("failing-files", failing.resolveSibling(".")),
+                "FAILING",
+                failing.toString(),
+                "FAILING_CALL",
+                call,
+                "FAILING_PATHS",
+                paths,
+                "LANDFALL_NODE_JAVA_OPTS",
+                Command.SMALL_JVM);
+    }
+
     private void writeAndKill(List<Integer> some) {
         put("first", "in the state");
         for (int node : some) {
@@ -82,6 +147,11 @@ class ReadErrorsTest {
                 "LD_PRELOAD", Shim.compile("failing-reads", failing.resolveSibling(".")),
                 "FAILING", failing.toString(),
                 "LANDFALL_NODE_JAVA_OPTS", Command.SMALL_JVM);
+        start(some, environment);
+        awaitSaying(said);
+    }
+
+    private void start(List<Integer> some, Map<String, String> environment) {
         for (int index : some) {
             LocalNode node = nodes.node(index);
             sick.add(new Command(
@@ -94,6 +164,9 @@ class ReadErrorsTest {
                             "--api=" + node.api(),
                             "--peer=" + node.peer())));
         }
+    }
+
+    private void awaitSaying(String said) {
         sick.forEach(
                 node -> Await.until("it says: " + said, () -> node.errorsSoFar().contains(said)));
     }

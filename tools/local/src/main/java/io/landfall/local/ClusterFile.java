@@ -89,7 +89,8 @@ final class ClusterFile {
     }
 
     boolean exists() {
-        return Files.exists(path);
+        // An error is no absence, or a new cluster would be written over this one.
+        return !Files.isRegularFile(path.resolveSibling("")) && !Files.notExists(path);
     }
 
     Content read() {

@@ -96,7 +96,7 @@ public final class HostNodes {
 
     private LocalNode node(int index, String api, String peer) throws IOException {
         Path pidFile = folder(index).resolve("pid");
-        String pid = Files.exists(pidFile) ? Files.readString(pidFile).strip() : "";
+        String pid = Files.notExists(pidFile) ? "" : Files.readString(pidFile).strip();
         return new LocalNode(
                 index,
                 pid.matches("\\d{1,18}") ? Long.parseLong(pid) : 0,

@@ -48,7 +48,7 @@ final class NodeProcesses {
             options.add("--test-faults");
         }
         Path keys = LocalCluster.authorityIn(dir).resolve("nodes/127.0.0.1");
-        if (Files.exists(LocalCluster.authorityIn(dir))) {
+        if (!Files.notExists(LocalCluster.authorityIn(dir))) {
             options.addAll(List.of("--security", keys.toString()));
         }
         if (settings.zones() > 0) {

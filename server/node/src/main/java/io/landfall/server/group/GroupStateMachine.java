@@ -250,6 +250,12 @@ final class GroupStateMachine implements StateMachine, OpenRequests.Handler {
         });
     }
 
+    void confirmLeadership(Runnable confirmed) {
+        if (log != null) {
+            log.leadership.confirm(confirmed);
+        }
+    }
+
     @Override
     public void follow() {
         if (runner != null) {

@@ -140,6 +140,15 @@ public final class LocalGroups implements StateMachine.Factory {
         }
     }
 
+    /// Calls back once a majority has confirmed, after this call, that this node leads the group. Otherwise never.
+    public void confirmLeadership(int group, Runnable confirmed) {
+        loops.get(group % loops.size()).loop().execute(() -> {
+            if (byGroup.get(group) instanceof GroupStateMachine member) {
+                member.confirmLeadership(confirmed);
+            }
+        });
+    }
+
     /// How many messages the group's member has handled as leader. It wraps around, and starts again after a copy.
     public int messagesLed(int group) {
         GroupStateMachine member = byGroup.get(group);

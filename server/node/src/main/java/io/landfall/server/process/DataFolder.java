@@ -65,13 +65,14 @@ public final class DataFolder implements AutoCloseable {
             throw new StartupException("%s is not a folder: choose another --data", root);
         }
         Files.createDirectories(root, OwnerOnly.FOLDER);
-        if (Files.exists(root.resolve(DevFolder.MARK))) {
+        FileTree files = new FileTree.Local();
+        if (files.exists(root.resolve(DevFolder.MARK))) {
             throw new StartupException("%s belongs to `landfall dev`: give --data an empty folder", root);
         }
         Path lockFile = root.resolve("lock");
-        if (!Files.exists(lockFile)
-                && !Files.exists(root.resolve("identity"))
-                && (Files.exists(root.resolve("log")) || Files.exists(root.resolve("state")))) {
+        if (!files.exists(lockFile)
+                && !files.exists(root.resolve("identity"))
+                && (files.exists(root.resolve("log")) || files.exists(root.resolve("state")))) {
             throw new StartupException("%s holds files that may not be Landfall's: give --data an empty folder", root);
         }
         FileChannel lock = FileChannel.open(lockFile, Set.of(CREATE, WRITE), OwnerOnly.FILE);
@@ -84,16 +85,16 @@ public final class DataFolder implements AutoCloseable {
         Stream.of("lock", "log", "state", "salvaging", "set-aside")
                 .map(root::resolve)
                 .forEach(OwnerOnly::restrict);
-        return new DataFolder(root, new FileTree.Local(), lock);
+        return new DataFolder(root, files, lock);
     }
 
     /// Keeps a node from starting in the folder, and writes nothing, so the disk may be mounted read-only.
     static DataFolder lockForReading(Path path) throws IOException {
         Path root = path.toAbsolutePath().normalize();
-        if (!Files.exists(root.resolve("identity"))) {
+        if (Files.notExists(root.resolve("identity"))) {
             throw new IOException(root + " is not the data folder of a node: it has no file `identity`");
         }
-        if (!Files.exists(root.resolve("lock"))) {
+        if (Files.notExists(root.resolve("lock"))) {
             return new DataFolder(root, new FileTree.Local());
         }
         FileChannel lock = FileChannel.open(root.resolve("lock"), READ);
@@ -149,6 +150,13 @@ public final class DataFolder implements AutoCloseable {
         }
         return Optional.of(ClusterIdentity.decode(Arrays.copyOfRange(content.array(), HEADER_BYTES, end))
                 .forNode(content.getInt()));
+    }
+
+    /// The node then starts as an empty one. Call only if all its groups serve without it.
+    void giveUpIdentity() throws IOException {
+        LOG.warn("The identity in {} is damaged. This node starts empty, and its peers restore it.", root);
+        files.move(root.resolve("identity"), root.resolve("identity.damaged"));
+        files.sync(root);
     }
 
     private boolean isRead(int format) {

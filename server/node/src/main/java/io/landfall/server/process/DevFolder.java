@@ -27,10 +27,11 @@ record DevFolder(Path root, FileChannel lock) {
         if (Files.exists(root) && !Files.isDirectory(root)) {
             throw new StartupException("%s is not a folder: choose another --data", root);
         }
+        FileTree files = new FileTree.Local();
         if (!Files.isRegularFile(root.resolve(MARK))
                 && Stream.of(MARK, "identity", "lock", "log", "state")
                         .map(root::resolve)
-                        .anyMatch(Files::exists)) {
+                        .anyMatch(files::exists)) {
             throw new StartupException(
                     "%s holds a real node's data, or other files: give --data an empty folder", root);
         }
@@ -42,7 +43,6 @@ record DevFolder(Path root, FileChannel lock) {
         }
         DevFolder folder = new DevFolder(root, mark);
         folder.raiseFormat();
-        FileTree files = new FileTree.Local();
         files.makeFolder(folder.log());
         files.makeFolder(folder.state());
         files.sync(root);

@@ -7,10 +7,13 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.landfall.replication.log.FileReadRetries;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 
 /// What a [DataFolder] needs of a file system, so that the simulator can cut its steps short and undo them.
 ///
@@ -25,6 +28,7 @@ public interface FileTree {
         }
     }
 
+    /// @throws UncheckedIOException if the disk does not say
     boolean exists(Path path);
 
     /// @throws UnreadableException if retries did not help
@@ -47,13 +51,20 @@ public interface FileTree {
     final class Local implements FileTree {
         @Override
         public boolean exists(Path path) {
-            return Files.exists(path);
+            try {
+                var _ = Files.readAttributes(path, BasicFileAttributes.class);
+                return true;
+            } catch (NoSuchFileException _) {
+                return false;
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         }
 
         @Override
         public byte[] read(Path file) throws IOException {
             try (FileChannel channel = FileChannel.open(file, READ)) {
-                return new FileReadRetries()
+                return new FileReadRetries(FileReadRetries.Consent.ALWAYS)
                         .attempt(() ->
                                 Channels.newInputStream(channel.position(0)).readAllBytes())
                         .orElseThrow(() -> new UnreadableException(file));

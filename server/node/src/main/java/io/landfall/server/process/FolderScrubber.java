@@ -3,6 +3,7 @@ package io.landfall.server.process;
 import io.landfall.replication.log.FileSharedLog;
 import io.landfall.server.common.NodeIdentity;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +44,7 @@ record FolderScrubber(DataFolder folder, NodeIdentity identity, FileSharedLog lo
     private void healIdentity() {
         try {
             folder.healIdentity(identity);
-        } catch (IOException e) {
+        } catch (IOException | UncheckedIOException e) {
             LOG.warn("Cannot check or rewrite the identity in {} ({}). Check the disk.", folder.root(), e.toString());
         }
     }

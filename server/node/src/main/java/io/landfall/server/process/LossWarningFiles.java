@@ -4,6 +4,7 @@ import io.landfall.replication.LossWarning;
 import io.landfall.replication.loop.Halt;
 import io.landfall.server.common.LossWarnings;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -41,7 +42,15 @@ public final class LossWarningFiles implements LossWarnings {
 
     @Override
     public List<LossWarning> raised() {
-        return seen.stream().filter(this::isOnDisk).toList();
+        return seen.stream().filter(this::mayBeOnDisk).toList();
+    }
+
+    private boolean mayBeOnDisk(LossWarning warning) {
+        try {
+            return isOnDisk(warning);
+        } catch (UncheckedIOException _) {
+            return true;
+        }
     }
 
     private boolean isOnDisk(LossWarning warning) {

@@ -9,6 +9,7 @@ import io.landfall.api.FormRequest;
 import io.landfall.api.NodeInfo;
 import io.landfall.api.NodeStatus;
 import io.landfall.api.PacketBudget;
+import io.landfall.replication.log.FileReadRetries;
 import io.landfall.replication.log.FileSharedLog;
 import io.landfall.replication.log.SharedLog;
 import io.landfall.replication.log.UnknownFormat;
@@ -20,6 +21,7 @@ import io.landfall.replication.net.LinkFaults;
 import io.landfall.replication.net.LinkPace;
 import io.landfall.replication.net.NettyNetwork;
 import io.landfall.replication.net.PeerTls;
+import io.landfall.replication.net.ReceivedOffers;
 import io.landfall.security.KeyFolder;
 import io.landfall.server.Node;
 import io.landfall.server.NodeService;
@@ -31,6 +33,7 @@ import io.landfall.server.budget.MemoryBudget;
 import io.landfall.server.catalog.CatalogCache;
 import io.landfall.server.common.ApiException;
 import io.landfall.server.common.Build;
+import io.landfall.server.common.ClusterIdentity;
 import io.landfall.server.common.NodeIdentity;
 import io.landfall.server.common.NodeSettings;
 import io.landfall.server.common.Platform;
@@ -105,7 +108,12 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
     private volatile boolean refusingCalls;
 
     private NodeProcess(
-            Options options, DataFolder folder, long drawnRun, IdentityResolver identityResolver, NodeStartup startup)
+            Options options,
+            @Nullable PeerTls tls,
+            DataFolder folder,
+            long drawnRun,
+            IdentityResolver identityResolver,
+            NodeStartup startup)
             throws IOException {
         this.startup = startup;
         this.options = options;
@@ -119,9 +127,7 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
         if (!PacketBudget.isLoopback(peer)) {
             CoreShortage.watch(loops::setCoreShortage);
         }
-        KeyFolder keys = options.apiSettings().keys();
-        PeerTls tls = keys == null ? null : CertificateWatcher.start(keys);
-        this.network = NettyNetwork.bind(loops, peer, bindAddress(peer).toString(), tls, startup::invited);
+        this.network = listenForPeers(options, tls, loops, startup::invited);
         this.packets = new PacketBudget(options.writesPerSecond(), System.nanoTime());
         network.paceLinks(() -> packets.newShare()::wrote);
     }
@@ -131,15 +137,17 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
         LOG.info("Landfall {} is starting.", Build.THIS);
         long drawnRun = NodeIncarnation.draw(new SecureRandom());
         IdentityResolver identityResolver = new IdentityResolver(options.self(), drawnRun, options.expectedCluster());
+        KeyFolder keys = options.apiSettings().keys();
+        PeerTls tls = keys == null ? null : CertificateWatcher.start(keys);
         DataFolder folder;
         NodeStartup startup;
         try {
             folder = DataFolder.lock(options.data());
-            startup = awaitReadableIdentity(folder, identityResolver);
-        } catch (IOException e) {
+            startup = awaitReadableIdentity(options, tls, folder, identityResolver);
+        } catch (IOException | UncheckedIOException e) {
             throw new StartupException("%s", explain(options.data(), e));
         }
-        NodeProcess process = new NodeProcess(options, folder, drawnRun, identityResolver, startup);
+        NodeProcess process = new NodeProcess(options, tls, folder, drawnRun, identityResolver, startup);
         Halt.unless(process::restartIfDamaged);
         var _ = identityResolver
                 .identity()
@@ -156,23 +164,38 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
     }
 
     /// A node that started without its identity would set all its data aside, and disks can falter under most at once.
-    private static NodeStartup awaitReadableIdentity(DataFolder folder, IdentityResolver resolver) throws IOException {
-        for (boolean first = true; ; first = false) {
-            try {
-                return new NodeStartup(folder, resolver);
-            } catch (FileTree.UnreadableException e) {
-                if (first) {
-                    LOG.error(
-                            "This node keeps its data and waits, because {}. If that lasts, and every group serves, delete that file: peers then restore the node.",
-                            e.getMessage());
+    private static NodeStartup awaitReadableIdentity(
+            Options options, @Nullable PeerTls tls, DataFolder folder, IdentityResolver resolver) throws IOException {
+        long silentSinceNanos = System.nanoTime();
+        try {
+            return new NodeStartup(folder, resolver);
+        } catch (FileTree.UnreadableException _) {
+            // It listens only for offers. Like an empty node, it is known by its address.
+            try (NettyLoops loops = new NettyLoops(1, Duration.ZERO);
+                    NettyNetwork network = listenForPeers(options, tls, loops, _ -> {})) {
+                ReceivedOffers offers = new ReceivedOffers(
+                        hello -> hello.dialled().equals(options.self().getPeer()), System::nanoTime, silentSinceNanos);
+                Optional<NodeStartup> read = new FileReadRetries(
+                                new CopyWait(folder.root(), network.handshakes(), offers))
+                        .attempt(() -> new NodeStartup(folder, resolver));
+                if (read.isPresent()) {
+                    return read.get();
                 }
-                Uninterruptibles.sleepUninterruptibly(DISK_POLL);
             }
+            folder.giveUpIdentity();
+            return new NodeStartup(folder, resolver);
         }
     }
 
+    private static NettyNetwork listenForPeers(
+            Options options, @Nullable PeerTls tls, NettyLoops loops, Handshakes.Invitations invitations)
+            throws IOException {
+        String peer = options.self().getPeer();
+        return NettyNetwork.bind(loops, peer, bindAddress(options, peer).toString(), tls, invitations);
+    }
+
     private void serveApi() {
-        HostAndPort at = bindAddress(options.self().getApi());
+        HostAndPort at = bindAddress(options, options.self().getApi());
         InetSocketAddress address = new InetSocketAddress(at.getHost(), at.getPort());
         if (address.isUnresolved()) {
             throw new StartupException("the host %s is unknown: check --api and --listen", at.getHost());
@@ -186,7 +209,7 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
         }
     }
 
-    private HostAndPort bindAddress(String advertised) {
+    private static HostAndPort bindAddress(Options options, String advertised) {
         HostAndPort address = HostAndPort.fromString(advertised);
         String host = options.listenHost();
         return host == null ? address : HostAndPort.fromParts(host, address.getPort());
@@ -236,7 +259,13 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
     @Override
     public SharedLog openLog(Path log, NodeIdentity identity) throws IOException {
         long keptBytes = options.settings().raft().keptLogBytes();
-        FileSharedLog opened = FileSharedLog.open(log, identity.cluster(), identity.node(), keptBytes);
+        String cluster = ClusterIdentity.of(identity).peerName();
+        ReceivedOffers offers = new ReceivedOffers(
+                hello -> hello.cluster().equals(cluster) && hello.to() == identity.node(),
+                System::nanoTime,
+                startNanos);
+        FileSharedLog opened = FileSharedLog.open(
+                log, identity.cluster(), identity.node(), keptBytes, new CopyWait(log, handshakes(), offers));
         var _ = node.thenRun(
                 () -> Thread.ofPlatform().name("scrub").daemon().start(new FolderScrubber(folder, identity, opened)));
         return diskFaults.applyTo(opened);

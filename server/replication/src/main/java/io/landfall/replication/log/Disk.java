@@ -58,6 +58,11 @@ public interface Disk {
         return false;
     }
 
+    /// For the reads of one file.
+    default FileReadRetries newRetries() {
+        return new FileReadRetries(FileReadRetries.Consent.ALWAYS);
+    }
+
     /// Leaves a hint of which segment is the newest, for an export. Call once its name is durable.
     default void noteNewest(String name) {}
 

@@ -3,6 +3,7 @@ package io.landfall.replication.log;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.landfall.replication.log.FileReadRetries.Consent;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -29,53 +30,56 @@ final class LogFolder {
     private LogFolder() {}
 
     /// Where the log that began in that folder now lives.
-    static Path find(Path first) {
+    static Path find(Path first) throws IOException {
         Path folder = first;
-        while (Files.isDirectory(folder.resolve(MOVED))) {
+        while (RealDisk.readOnly(folder).list().contains(MOVED)) {
             folder = folder.resolve(MOVED);
         }
         return folder;
     }
 
     /// Whether the newest files have left that folder.
-    static boolean isMoving(Path folder) {
-        return Files.isDirectory(folder.resolve(MOVING));
+    static boolean isMoving(Path folder) throws IOException {
+        return RealDisk.readOnly(folder).list().contains(MOVING);
     }
 
     /// Where the log lives, after moving it if it must.
-    static Path prepare(Path first) throws IOException {
-        return prepare(first, (from, to) -> Files.move(from, to, StandardCopyOption.ATOMIC_MOVE));
+    static Path prepare(Path first, Consent consent) throws IOException {
+        return prepare(first, (from, to) -> Files.move(from, to, StandardCopyOption.ATOMIC_MOVE), consent);
     }
 
-    static Path prepare(Path first, Renamer files) throws IOException {
+    static Path prepare(Path first, Renamer files, Consent consent) throws IOException {
         Path folder = Files.createDirectories(first);
         // A listing fails on a disk that falters, where a failed look for the subfolder would say that there is none.
         List<String> names = RealDisk.readOnly(folder).list();
         if (names.contains(MOVED)) {
             // A killed process may have left its name unsynced.
             RealDisk.sync(folder);
-            return prepare(folder.resolve(MOVED), files);
+            return prepare(folder.resolve(MOVED), files, consent);
         }
         List<String> inUse = names.stream().filter(Segments::isInUse).toList();
-        return names.contains(MOVING) || isAnyStuck(folder, inUse, files) ? move(folder, inUse, files) : folder;
+        return names.contains(MOVING) || isAnyStuck(folder, inUse, files, consent)
+                ? move(folder, inUse, files, consent)
+                : folder;
     }
 
     /// Renaming a file to its own name changes nothing, but needs its inode.
-    private static boolean isAnyStuck(Path folder, List<String> names, Renamer files) throws IOException {
+    private static boolean isAnyStuck(Path folder, List<String> names, Renamer files, Consent consent)
+            throws IOException {
         for (String name : names) {
-            if (!tryToRename(folder.resolve(name), folder.resolve(name), files)) {
+            if (!tryToRename(folder.resolve(name), folder.resolve(name), files, consent)) {
                 return true;
             }
         }
         return false;
     }
 
-    private static Path move(Path folder, List<String> names, Renamer files) throws IOException {
+    private static Path move(Path folder, List<String> names, Renamer files, Consent consent) throws IOException {
         Path moving = Files.createDirectories(folder.resolve(MOVING));
         RealDisk.sync(folder);
         // Newest first, so that an export finds no gap in what an unfinished move has left.
         for (String name : names.reversed()) {
-            if (!tryToRename(folder.resolve(name), moving.resolve(name), files)) {
+            if (!tryToRename(folder.resolve(name), moving.resolve(name), files, consent)) {
                 LOG.warn("{} cannot be renamed, so the log moves on without it. Check the disk.", folder.resolve(name));
                 // An empty file takes its place, so that a missing segment is found as damage.
                 FileChannel.open(moving.resolve(name), CREATE, WRITE).close();
@@ -88,11 +92,13 @@ final class LogFolder {
         return folder.resolve(MOVED);
     }
 
-    private static boolean tryToRename(Path from, Path to, Renamer files) throws IOException {
+    private static boolean tryToRename(Path from, Path to, Renamer files, Consent consent) throws IOException {
         FileReadRetries.Read<Boolean> rename = () -> {
             files.rename(from, to);
             return true;
         };
-        return new FileReadRetries().attempt(rename, Segments::isBadInode).isPresent();
+        return new FileReadRetries(consent)
+                .attempt(rename, Segments::isBadInode)
+                .isPresent();
     }
 }

@@ -26,22 +26,7 @@ final class NewestSegment {
         }
     }
 
-    /// Tells a disk that falters from a bad sector in a segment, which leaves this file readable.
-    static void requireReadable(Path folder) throws IOException {
-        Path file = folder.resolve(NAME);
-        PageCache.evict(file, 0);
-        try {
-            var _ = Files.readAllBytes(file);
-        } catch (NoSuchFileException _) {
-            // Nothing speaks against a bad sector.
-        } catch (IOException _) {
-            // It has no cause, since a node that stops prints only the root one.
-            throw new IOException(
-                    "the disk fails the reads of a segment and of " + file + ". Try again once it is sound. If this"
-                            + " lasts, and every group serves, delete that file: the segment then counts as damaged");
-        }
-    }
-
+    /// A hint that cannot be read may name a missing one.
     static boolean isMissing(Path folder) {
         try {
             String noted = Files.readString(folder.resolve(NAME), ISO_8859_1);
@@ -49,8 +34,8 @@ final class NewestSegment {
                     && RealDisk.readOnly(folder).list().stream()
                             .filter(Segments.SEGMENT_NAME.asMatchPredicate())
                             .allMatch(name -> name.compareTo(noted) < 0);
-        } catch (IOException _) {
-            return false;
+        } catch (IOException e) {
+            return !(e instanceof NoSuchFileException);
         }
     }
 }

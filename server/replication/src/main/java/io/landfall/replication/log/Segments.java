@@ -63,7 +63,7 @@ final class Segments {
     /// Opens a segment that was found, or returns null if its header or its inode is damaged.
     @Nullable
     Segment open(long base) throws IOException {
-        Disk.File file = new FileReadRetries()
+        Disk.File file = disk.newRetries()
                 .attempt(() -> disk.open(name(base)), Segments::isBadInode)
                 .orElse(null);
         if (file == null) {

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,8 @@ public final class Handshakes {
     private volatile @Nullable Claim claim;
     private volatile long run;
     private volatile IntPredicate mayInvite = _ -> true;
+    private volatile IntFunction<CopyOffer> offerTo = _ -> CopyOffer.NONE;
+    private volatile @Nullable ReceivedOffers received;
 
     public Handshakes(Invitations invitations, LongSupplier nanoTime, Consumer<String> complaints) {
         this.invitations = invitations;
@@ -76,6 +79,15 @@ public final class Handshakes {
         mayInvite = test;
     }
 
+    void offerCopies(IntFunction<CopyOffer> offers) {
+        offerTo = offers;
+    }
+
+    /// From now until [#identify], asks each peer that calls for a [CopyOffer].
+    public void askForCopies(ReceivedOffers into) {
+        received = into;
+    }
+
     public List<Integer> callers() {
         return processes.callers(nanoTime.getAsLong());
     }
@@ -104,16 +116,22 @@ public final class Handshakes {
     }
 
     /// @param address where this process listens
-    /// @param introduce whether the peer has said that it is empty
-    public Hello helloFor(int peer, String dialled, String address, boolean introduce) {
+    /// @param last how the peer answered the hello before, if it did
+    public Hello helloFor(int peer, String dialled, String address, @Nullable Reply last) {
         Self me = Objects.requireNonNull(self);
         // The address that a node last called from may be another's, at which it was not allowed to stay.
         boolean isAtItsOwnAddress = dialled.equals(addresses.get(peer));
-        byte[] introduction = introduce && isAtItsOwnAddress && mayInvite.test(peer) ? me.introduction : new byte[0];
-        return new Hello(me.cluster, me.node, run, address, peer, dialled, introduction);
+        byte[] introduction =
+                last == Reply.NO_IDENTITY && isAtItsOwnAddress && mayInvite.test(peer) ? me.introduction : new byte[0];
+        CopyOffer offer = last == Reply.NEEDS_COPIES ? offerTo.apply(peer) : CopyOffer.NONE;
+        return new Hello(me.cluster, me.node, run, address, peer, dialled, introduction, offer);
     }
 
     public Reply admit(Hello hello) {
+        if (self == null && received instanceof ReceivedOffers offers) {
+            offers.add(hello);
+            return Reply.NEEDS_COPIES;
+        }
         if (self == null && hello.introduction().length > 0) {
             invitations.invited(hello);
         }

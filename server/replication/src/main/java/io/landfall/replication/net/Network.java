@@ -4,6 +4,7 @@ import io.landfall.replication.loop.Loop;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 
 /// Messages between the nodes of one cluster. Any of them may be lost, delayed, repeated or reordered, but none is
@@ -89,4 +90,7 @@ public interface Network {
 
     /// Says which nodes may be told who they are if they turn out to be empty. The test runs on any loop.
     default void inviteIf(IntPredicate mayInvite) {}
+
+    /// Says what to offer a node that cannot read its disk. The function runs on any loop.
+    default void offerCopies(IntFunction<CopyOffer> offerTo) {}
 }

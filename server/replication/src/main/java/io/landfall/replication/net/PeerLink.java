@@ -78,7 +78,7 @@ final class PeerLink implements FrameBatcher.Route {
     private int failedAttempts;
 
     /// The introduction lists every founder, so only a peer that has said it is empty gets one.
-    private boolean peerIsEmpty;
+    private @Nullable Reply lastReply;
 
     PeerLink(
             NettyNetwork network,
@@ -260,7 +260,7 @@ final class PeerLink implements FrameBatcher.Route {
 
         private void greet(Channel channel) {
             ByteBuf frame = Frames.begin(channel.alloc().buffer());
-            network.helloFor(peer, pairing.peerAddress(), peerIsEmpty).write(frame);
+            network.helloFor(peer, pairing.peerAddress(), lastReply).write(frame);
             send(channel, Frames.seal(frame.writeLong(token)));
             watchAgain();
         }
@@ -353,7 +353,7 @@ final class PeerLink implements FrameBatcher.Route {
         }
 
         private void takeReply(Channel own, int reply) {
-            peerIsEmpty = reply == Reply.NO_IDENTITY.number();
+            lastReply = ByteKind.find(Reply.values(), reply);
             if (reply != Reply.WELCOME.number()) {
                 refused(reply);
                 return;
@@ -383,8 +383,7 @@ final class PeerLink implements FrameBatcher.Route {
                 network.refused();
             }
             if (reply != Reply.NO_IDENTITY.number() && !isStale) {
-                Reply known = ByteKind.find(Reply.values(), reply);
-                String why = known != null ? known.meaning : "it is not a peer port";
+                String why = lastReply != null ? lastReply.meaning : "it is not a peer port";
                 network.complain("Cannot use " + pairing.peerAddress() + " as node " + peer + ": " + why);
             }
             end();
@@ -419,7 +418,8 @@ final class PeerLink implements FrameBatcher.Route {
             ended = true;
             network.traffic().connectionsClosed.add(welcomed != null ? 1 : 0);
             connection = null;
-            failedAttempts += welcomed == null && !peerIsEmpty ? 1 : 0;
+            boolean peerIsStarting = lastReply == Reply.NO_IDENTITY || lastReply == Reply.NEEDS_COPIES;
+            failedAttempts += welcomed == null && !peerIsStarting ? 1 : 0;
             backoffNanos = Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
             waiting.clear();
             if (socket != null && socket.isRegistered()) {

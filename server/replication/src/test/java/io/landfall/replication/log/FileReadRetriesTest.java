@@ -1,17 +1,14 @@
 package io.landfall.replication.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 class FileReadRetriesTest {
-    private final FileReadRetries rereads = new FileReadRetries();
+    private final FileReadRetries rereads = new FileReadRetries(_ -> this.mayGiveUp);
+    private boolean mayGiveUp = true;
     private int failuresLeft;
 
     @Test
@@ -19,7 +16,7 @@ class FileReadRetriesTest {
         failuresLeft = 4;
         ByteBuffer header = ByteBuffer.allocate(3);
 
-        assertThat(rereads.readOrZero(this::read, header, 0, () -> {})).isEqualTo(3);
+        assertThat(rereads.readOrZero(this::read, header, 0)).isEqualTo(3);
         assertThat(header.array()).containsOnly(7);
     }
 
@@ -30,45 +27,20 @@ class FileReadRetriesTest {
         for (long sector = 0; sector < 10_000; sector++) {
             ByteBuffer piece = ByteBuffer.wrap(new byte[] {1, 1, 1});
 
-            assertThat(rereads.readOrZero(this::read, piece, 4096 * sector + 4094, () -> {}))
+            assertThat(rereads.readOrZero(this::read, piece, 4096 * sector + 4094))
                     .isEqualTo(2);
             assertThat(piece.array()).containsExactly(0, 0, 1);
         }
     }
 
     @Test
-    void aDiskThatFailsOtherReadsTooIsNotDamage(@TempDir Path log) throws IOException {
-        failuresLeft = Integer.MAX_VALUE;
-        // A folder opens as a file does, and then fails every read.
-        Path newest = Files.createDirectory(log.resolve("NEWEST"));
-        FileReadRetries.Read<Integer> read = () ->
-                rereads.readOrZero(this::read, ByteBuffer.allocate(3), 0, () -> NewestSegment.requireReadable(log));
-
-        assertThatThrownBy(read::run).isInstanceOf(IOException.class).hasMessageContaining("delete that file");
-
-        Files.delete(newest);
-        assertThat(read.run()).isEqualTo(3);
-    }
-
-    @Test
-    void anOutageThatEndsJustAsTheDiskIsCheckedIsNotDamage() throws IOException {
-        failuresLeft = Integer.MAX_VALUE;
-        ByteBuffer header = ByteBuffer.allocate(3);
-
-        assertThat(rereads.readOrZero(this::read, header, 0, () -> failuresLeft = 0))
-                .isEqualTo(3);
-        assertThat(header.array()).containsOnly(7);
-    }
-
-    /// The promise is expected to fail: see "Read errors that spare some files can stop groups for good" in
-    /// `docs/known-issues.md`.
-    @Test
-    void knownIssueAPassingErrorOfSegmentsAloneIsTakenForDamage() throws IOException {
+    void withoutConsentAnErrorIsOutwaitedHoweverOftenItComes() throws IOException {
         failuresLeft = 100;
+        mayGiveUp = false;
         ByteBuffer header = ByteBuffer.allocate(3);
-        assertThat(rereads.readOrZero(this::read, header, 0, () -> {})).isEqualTo(3);
 
-        assertThatThrownBy(() -> assertThat(header.array()).containsOnly(7)).isInstanceOf(AssertionError.class);
+        assertThat(rereads.readOrZero(this::read, header, 0)).isEqualTo(3);
+        assertThat(header.array()).containsOnly(7);
     }
 
     private int read(ByteBuffer into, long offset) throws IOException {

@@ -58,7 +58,7 @@ class FileSharedLogTest {
             }
         }
         Map<Long, byte[]> replayed = new TreeMap<>();
-        try (SharedLog log = FileSharedLog.open(folder, cluster, 0, 1 << 30)) {
+        try (SharedLog log = FileSharedLog.open(folder, cluster, 0, 1 << 30, _ -> true)) {
             log.replay((position, block) -> replayed.put(position, ByteBufUtil.getBytes(block)));
             assertThat(log.start()).isGreaterThan(100_000);
         }
@@ -294,7 +294,7 @@ class FileSharedLogTest {
     }
 
     private SharedLog.Condition openAndVouch(Path folder, int node) throws IOException {
-        try (SharedLog log = FileSharedLog.open(folder, cluster, node, 1 << 30)) {
+        try (SharedLog log = FileSharedLog.open(folder, cluster, node, 1 << 30, _ -> true)) {
             SharedLog.Condition condition = log.replay((_, _) -> {});
             log.vouch(1);
             return condition;

@@ -102,7 +102,7 @@ class LogFolderTest {
     }
 
     private SharedLog.Condition runAndAppend(int block) throws IOException {
-        Path used = LogFolder.prepare(folder, this::rename);
+        Path used = LogFolder.prepare(folder, this::rename, _ -> true);
         Disk real = new RealDisk(used);
         Disk failing = (Disk) Proxy.newProxyInstance(
                 Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, method, arguments) -> {

@@ -163,7 +163,8 @@ public final class SimulatedNetwork implements Network {
     }
 
     Hello helloFor(int peer, String dialled, boolean introduce) {
-        return handshakes.helloFor(peer, dialled, Objects.requireNonNull(address), introduce);
+        return handshakes.helloFor(
+                peer, dialled, Objects.requireNonNull(address), introduce ? Hello.Reply.NO_IDENTITY : null);
     }
 
     /// The hellos of this process's open connections to that machine.
