@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /// A hosts file: the machines of a cluster, one a line, and how many nodes each runs.
@@ -20,6 +22,8 @@ import java.util.stream.IntStream;
 /// ```
 public record Hosts(List<Host> all) {
     private static final int USUAL_PORT = 7400;
+    private static final Pattern ADDRESS =
+            Pattern.compile("(?<host>[\\w.\\-]+|\\[[\\p{XDigit}:.]+])(:(?<port>\\d{1,5}))?");
 
     /// Node i serves on `firstPort + i`, and meets its peers 100 ports higher.
     ///
@@ -66,20 +70,20 @@ public record Hosts(List<Host> all) {
     }
 
     private static Host parseHost(String[] words) {
+        Matcher address = ADDRESS.matcher(words[0]);
         require(
-                words.length <= 3 && words[0].matches("[\\w.\\-]+(:\\d{1,5})?"),
-                "write HOST[:FIRST-PORT] [ZONE [NODES]], in UTF-8");
+                words.length <= 3 && address.matches(),
+                "write HOST[:FIRST-PORT] [ZONE [NODES]], in UTF-8, with an IPv6 address in brackets");
         require(words.length < 3 || words[2].matches("[1-9]\\d?|100"), "a host runs 1 to 100 nodes");
-        String[] address = words[0].split(":", -1);
-        int port = address.length > 1 ? Integer.parseInt(address[1]) : USUAL_PORT;
+        int port = address.group("port") != null ? Integer.parseInt(address.group("port")) : USUAL_PORT;
         int nodes = words.length > 2 ? Integer.parseInt(words[2]) : 1;
         require(port > 0 && port + LocalSettings.PEER_OFFSET + nodes <= 65536, "its port leaves no room for its nodes");
-        return new Host(address[0], port, words.length > 1 && !words[1].equals("-") ? words[1] : "", nodes);
+        return new Host(address.group("host"), port, words.length > 1 && !words[1].equals("-") ? words[1] : "", nodes);
     }
 
     public Host named(String name) {
         return all.stream()
-                .filter(host -> host.name.equals(name))
+                .filter(host -> host.name.equals(name) || host.name.equals("[" + name + "]"))
                 .findFirst()
                 .orElseThrow(() -> new ClusterException(
                         "the hosts file has no line for " + name + "; say which host this is with --name"));

@@ -2,7 +2,6 @@ package io.landfall.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -19,18 +18,16 @@ class HostsTest {
         assertThat(hosts.all()).extracting(Hosts.Host::zone).containsExactly("east", "", "");
     }
 
-    /// See "A hosts file refuses IPv6 addresses" among the known issues.
     @Test
-    void knownIssueAnIpv6AddressIsRefused() {
-        assertThat(Hosts.parse(List.of("127.0.0.1:9000 east 1")).apis()).containsExactly("127.0.0.1:9000");
+    void anIpv6AddressIsWrittenInBrackets() {
+        Hosts hosts = Hosts.parse(List.of("[::1]:9000 east 1", "[fd00::2]"));
 
-        Throwable refusal = catchThrowable(() -> Hosts.parse(List.of("[::1]:9000 east 1")));
-
-        assertThatThrownBy(() -> assertThat(refusal).isNull()).isInstanceOf(AssertionError.class);
+        assertThat(hosts.apis()).containsExactly("[::1]:9000", "[fd00::2]:7400");
+        assertThat(hosts.named("::1").peer(0)).isEqualTo("[::1]:9100");
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"a west", "b west 0", "b west many", "b:65500", "b west 1 more", "b:port"})
+    @ValueSource(strings = {"a west", "b west 0", "b west many", "b:65500", "b west 1 more", "b:port", "::1"})
     void aWrongLineIsNamed(String line) {
         assertThatThrownBy(() -> Hosts.parse(List.of("a east", line))).hasMessageStartingWith("line 2 ");
     }

@@ -276,6 +276,9 @@ final class GrpcApi {
                 return Status.INVALID_ARGUMENT.withDescription(
                         Failures.tooLarge().getMessage());
             }
+            if (String.valueOf(cause.getMessage()).contains("compression not configured")) {
+                return Status.UNIMPLEMENTED.withDescription("this compression is unknown: use gzip, or none");
+            }
         }
         return null;
     }

@@ -1,7 +1,6 @@
 package io.landfall.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
@@ -212,9 +211,8 @@ class GrpcApiTest {
                         "google/protobuf/duration.proto");
     }
 
-    /// See "An unknown gRPC compression gets `INTERNAL`" among the known issues.
     @Test
-    void knownIssueAnUnknownCompressionIsNotCalledUnimplemented() {
+    void anUnknownCompressionIsUnimplemented() {
         Compressor deflate = new Compressor() {
             @Override
             public String getMessageEncoding() {
@@ -235,9 +233,7 @@ class GrpcApiTest {
                 .getStatus()
                 .getCode();
 
-        assertThatThrownBy(() -> assertThat(code).isEqualTo(Status.Code.UNIMPLEMENTED))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("INTERNAL");
+        assertThat(code).isEqualTo(Status.Code.UNIMPLEMENTED);
     }
 
     private BlockingClientCall<Calls, Answers> session() {
