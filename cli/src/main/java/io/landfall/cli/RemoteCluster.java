@@ -23,6 +23,7 @@ import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -100,16 +101,31 @@ final class RemoteCluster implements ClusterAccess, AutoCloseable {
     @Override
     public BackupResponse step(BackupRequest.Builder request) {
         try {
-            BackupResponse answer =
-                    call((address, millis) -> admin(address, millis).backup(request.build()));
-            // A backup that follows may outlive every node that it began with.
-            if (answer.getAddressesCount() > 0) {
-                addresses = withEntrances(answer.getAddressesList());
-            }
-            return answer;
+            return call((address, millis) -> send(request, address, millis));
         } catch (StatusRuntimeException e) {
             throw e.getStatus().getCode() == Status.Code.OUT_OF_RANGE ? new BackupException.FellBehind() : e;
         }
+    }
+
+    @Override
+    public Optional<BackupResponse> tryStep(BackupRequest.Builder request) {
+        try {
+            return Optional.of(send(request, next(), SHORTEST_TRY.toMillis()));
+        } catch (StatusRuntimeException e) {
+            if (!WORTH_REPEATING.contains(e.getStatus().getCode())) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
+    private BackupResponse send(BackupRequest.Builder request, String address, long millis) {
+        BackupResponse answer = admin(address, millis).backup(request.build());
+        // A backup that follows may outlive every node that it began with.
+        if (answer.getAddressesCount() > 0) {
+            addresses = withEntrances(answer.getAddressesList());
+        }
+        return answer;
     }
 
     @Override

@@ -19,6 +19,7 @@ import io.landfall.server.common.ApiException;
 import io.landfall.simulator.world.World;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -52,6 +53,19 @@ final class SimulatedAccess implements ClusterAccess {
     public BackupResponse step(BackupRequest.Builder request) {
         beforeStep.accept(request);
         return afterStep.apply(ask(node -> node.backup(Requester.NODE, request.build(), DEADLINE_MILLIS)));
+    }
+
+    @Override
+    public Optional<BackupResponse> tryStep(BackupRequest.Builder request) {
+        SimulatedAccess brief = new SimulatedAccess(
+                world, cluster, Math.min(killAtNanos - world.nowNanos(), DEADLINE_MILLIS * 1_000_000L));
+        brief.beforeStep = beforeStep;
+        brief.afterStep = afterStep;
+        try {
+            return Optional.of(brief.step(request));
+        } catch (Killed _) {
+            return Optional.empty();
+        }
     }
 
     void create(String collection) {

@@ -13,6 +13,7 @@ import io.landfall.backup.BackupFolder;
 import io.landfall.backup.Target;
 import io.landfall.simulator.world.Machine;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -107,6 +108,13 @@ class SoundBackupTest {
         assertThatThrownBy(() -> old.backUp(folder.resolve(inside)))
                 .isInstanceOf(BackupException.class)
                 .hasMessageEndingWith("--to " + folder.toRealPath() + "`");
+    }
+
+    @Test
+    void aFolderThatCannotBeReadIsNotCalledEmpty() throws IOException {
+        Path loop = Files.createSymbolicLink(folder.resolve("loop"), folder.resolve("loop"));
+
+        assertThatThrownBy(new BackupFolder(loop)::chains).isInstanceOf(UncheckedIOException.class);
     }
 
     @Test
@@ -222,6 +230,32 @@ class SoundBackupTest {
         old.access.beforeStep = step -> assertThat(step.getGroup()).isLessThanOrEqualTo(2);
 
         old.backUp(folder);
+    }
+
+    @Test
+    void aFollowerGoesOnWithoutTheDirectoryUntilItMeetsANewCollection() {
+        old.access.create("money");
+        AtomicInteger cuts = new AtomicInteger();
+
+        assertThatThrownBy(() -> Backup.run(old.access, new BackupFolder(folder), false, SILENT, _ -> {
+                    old.access.beforeStep = step -> {
+                        if (step.getDescribe()) {
+                            throw new SimulatedAccess.Killed();
+                        }
+                    };
+                    if (cuts.incrementAndGet() == 1) {
+                        old.commit("meanwhile", "money");
+                    } else if (cuts.get() == 4) {
+                        old.access.create("later");
+                        old.commit("later", "later");
+                    }
+                    return cuts.get() < 8;
+                }))
+                .isInstanceOf(SimulatedAccess.Killed.class);
+
+        assertThat(cuts).hasValue(4);
+        assertThat(restored.restore(folder, new Target.Latest())).isEmpty();
+        assertThat(restored.counter("money")).isEqualTo(1);
     }
 
     private boolean isKilledAfter(int steps, Path to) throws IOException {

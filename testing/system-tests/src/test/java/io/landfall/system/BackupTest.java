@@ -188,6 +188,19 @@ class BackupTest {
     }
 
     @Test
+    void aFollowerMakesWayForEachFullBackupAndThenAddsToIt() throws IOException {
+        try (Command following =
+                Command.start("backup", "--to", folder, "--follow", "--cluster", CLUSTER.addresses())) {
+            Await.until("it follows", () -> following.outputSoFar().contains("Backed up and verified"));
+            for (String full : List.of("full-000002", "full-000003")) {
+                backUp(folder, "--full").succeeded();
+                Await.until("it adds to " + full, () -> following.outputSoFar().contains(full));
+            }
+        }
+        landfall("backup", "verify", folder).succeeded();
+    }
+
+    @Test
     void aSnapshotOfAnySizeAndTheStreamAfterItHoldEachTransferOnce() {
         List<String> accounts = CLUSTER.newCollections("accounts", 2);
         IntStream.range(0, 5)

@@ -12,8 +12,8 @@ import io.landfall.core.model.TransactionOutcome;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Decoder;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +24,9 @@ import org.jspecify.annotations.Nullable;
 /// that those rows show. From then on it copies the shards' feeds, and the changes that their outcomes name. The
 /// shards go first so that every change after a collection's first page has its outcome in the copied feed.
 ///
-/// Invariant: a saved catalog is newer than every saved page. A restore loads the outcomes from after its cut too, and
-/// must create each collection that they name.
+/// Invariant: a saved catalog has each collection that a saved landing names. A restore loads the outcomes from after
+/// its
+/// cut too, and must create those collections.
 public final class Backup {
     private static final Duration LEAST_CHANGES_KEPT = Duration.ofHours(1);
     private static final Duration POLL = Duration.ofMillis(200);
@@ -36,6 +37,7 @@ public final class Backup {
     private final Reporter reporter;
     private final CopyPace pace;
     private final HistoryCheck history;
+    private volatile boolean isVerified;
 
     private Backup(ClusterAccess cluster, Chain chain, ChainWriter writer, Reporter reporter) {
         this.cluster = cluster;
@@ -54,26 +56,53 @@ public final class Backup {
             ClusterAccess cluster, BackupFolder folder, boolean full, Reporter reporter, Predicate<Chain> goesOn)
             throws IOException {
         BackupCatalog catalog = cluster.describe();
-        try (FileChannel _ = folder.lock()) {
-            folder.requireOnlyOf(catalog.getCluster());
-            Chain chain = toContinue(folder, full, reporter);
-            keepEnough(cluster, catalog, reporter);
-            // Also before a new chain, since a restore takes a folder's chains for one history.
-            folder.newestWithPages().ifPresent(newest -> new HistoryCheck(cluster, newest).requireShards());
-            while (true) {
-                boolean isNew = chain == null;
-                chain = chain == null ? folder.begin(catalog) : chain;
-                try (ChainWriter writer = folder.writerOf(chain)) {
-                    new Backup(cluster, chain, writer, reporter).extend(chain, goesOn);
-                    return chain;
-                } catch (BackupException.FellBehind behind) {
-                    if (isNew && !chain.isFinished()) {
-                        throw behind;
-                    }
-                    reporter.say("The cluster no longer keeps what follows " + chain.folder()
-                            + ", so a new full backup begins.");
-                    chain = null;
+        try (FolderLock lock = folder.openLock(cluster::sleep)) {
+            if (full) {
+                lock.askAndTake();
+            } else {
+                lock.take();
+            }
+            AtomicBoolean isFollowing = new AtomicBoolean();
+            Predicate<Chain> keepsWriting = reached -> {
+                isFollowing.set(goesOn.test(reached));
+                return isFollowing.get() && !lock.isAskedFor();
+            };
+            Chain chain = write(cluster, catalog, folder, full, reporter, keepsWriting);
+            while (isFollowing.get()) {
+                reporter.say("A full backup begins in " + folder + ". This one waits for it, and then adds to it.");
+                lock.makeWay();
+                chain = write(cluster, cluster.describe(), folder, false, reporter, keepsWriting);
+            }
+            return chain;
+        }
+    }
+
+    private static Chain write(
+            ClusterAccess cluster,
+            BackupCatalog catalog,
+            BackupFolder folder,
+            boolean full,
+            Reporter reporter,
+            Predicate<Chain> goesOn)
+            throws IOException {
+        folder.requireOnlyOf(catalog.getCluster());
+        Chain chain = toContinue(folder, full, reporter);
+        keepEnough(cluster, catalog, reporter);
+        // Also before a new chain, which would otherwise stop the restores of this folder's older cuts.
+        folder.newestWithPages().ifPresent(newest -> new HistoryCheck(cluster, newest).requireShards());
+        while (true) {
+            boolean isNew = chain == null;
+            chain = chain == null ? folder.begin(catalog) : chain;
+            try (ChainWriter writer = folder.writerOf(chain)) {
+                new Backup(cluster, chain, writer, reporter).extend(chain, goesOn);
+                return chain;
+            } catch (BackupException.FellBehind behind) {
+                if (isNew && !chain.isFinished()) {
+                    throw behind;
                 }
+                reporter.say("The cluster no longer keeps what follows " + chain.folder()
+                        + ", so a new full backup begins.");
+                chain = null;
             }
         }
     }
@@ -142,6 +171,7 @@ public final class Backup {
         completeSeenCut();
         reporter.begin("Verified", chain.bytes());
         chain.verify(reporter::advance);
+        isVerified = true;
         report();
         while (goesOn.test(chain)) {
             for (copyLog(Cut.DRIVER); manifest.seen.equals(manifest.last); copyLog(Cut.DRIVER)) {
@@ -164,8 +194,14 @@ public final class Backup {
         writer.save(() -> {});
     }
 
+    /// Transactions go on without the directory, so a follower does too. Waiting would get it no newer catalog.
     private void copyCatalog() {
-        manifest.catalog = cluster.step(request(0).setDescribe(true)).getCatalog();
+        BackupRequest.Builder describe = request(0).setDescribe(true);
+        if (isVerified && manifest.namesEveryGroup()) {
+            cluster.tryStep(describe).ifPresent(answer -> manifest.catalog = answer.getCatalog());
+        } else {
+            manifest.catalog = cluster.step(describe).getCatalog();
+        }
     }
 
     private void report() {
@@ -232,8 +268,8 @@ public final class Backup {
     }
 
     private void note(TransactionOutcome.Share part) {
+        Manifest.Group collection = manifest.group(part.collection());
         if (part.partState() instanceof PartState.Committed(long revision)) {
-            Manifest.Group collection = manifest.group(part.collection());
             collection.named = Math.max(collection.named, revision);
         }
     }

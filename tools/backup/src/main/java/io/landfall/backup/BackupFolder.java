@@ -3,17 +3,19 @@ package io.landfall.backup;
 import io.landfall.api.BackupCatalog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +79,22 @@ public final class BackupFolder {
     }
 
     private static boolean isChain(Path folder) {
-        return Files.exists(folder.resolve(Chain.MANIFEST));
+        return isFolder(folder) && attributesOf(folder.resolve(Chain.MANIFEST)).isPresent();
+    }
+
+    private static boolean isFolder(Path path) {
+        return attributesOf(path).filter(BasicFileAttributes::isDirectory).isPresent();
+    }
+
+    /// Empty only if it does not exist. [Files#exists] would take a failing disk for a folder without backups.
+    private static Optional<BasicFileAttributes> attributesOf(Path path) {
+        try {
+            return Optional.of(Files.readAttributes(path, BasicFileAttributes.class));
+        } catch (NoSuchFileException _) {
+            return Optional.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static boolean isNumbered(Path folder) {
@@ -88,7 +105,7 @@ public final class BackupFolder {
     private void requireOutsideChains() throws IOException {
         Path named = path.toFile().getCanonicalFile().toPath();
         for (Path folder = named; folder != null; folder = folder.getParent()) {
-            if (isChain(folder) && (folder.equals(named) || isNumbered(folder))) {
+            if ((folder.equals(named) || isNumbered(folder)) && isChain(folder)) {
                 throw new BackupException(
                         folder + " is one full backup, and cannot hold others; use `landfall backup --to "
                                 + folder.getParent() + "`");
@@ -96,8 +113,8 @@ public final class BackupFolder {
         }
     }
 
-    /// Keeps other backups out until the result is closed.
-    FileChannel lock() throws IOException {
+    /// Creates the folder if need be.
+    FolderLock openLock(Consumer<Duration> sleep) throws IOException {
         if (Files.exists(path) && !Files.isDirectory(path)) {
             throw new BackupException(path + " is not a folder");
         }
@@ -105,13 +122,7 @@ public final class BackupFolder {
         // Whoever can write to it can add a chain, which a restore would take for the newest.
         Files.createDirectories(
                 path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwxr-xr-x")));
-        FileChannel channel =
-                FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-        if (channel.tryLock() == null) {
-            channel.close();
-            throw new BackupException("another backup is writing to " + path + "; wait for it, or stop it");
-        }
-        return channel;
+        return new FolderLock(path, sleep);
     }
 
     @Nullable
@@ -171,7 +182,7 @@ public final class BackupFolder {
     }
 
     private List<Path> folders() {
-        if (!Files.isDirectory(path)) {
+        if (!isFolder(path)) {
             return List.of();
         }
         try (Stream<Path> all = Files.list(path)) {

@@ -6,6 +6,7 @@ import io.landfall.api.BackupResponse;
 import io.landfall.api.Retention;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -20,6 +21,9 @@ import java.util.stream.Stream;
 public interface ClusterAccess {
     /// Throws [BackupException.FellBehind] for `OUT_OF_RANGE`.
     BackupResponse step(BackupRequest.Builder request);
+
+    /// Sends it only once, and is empty unless it soon succeeds.
+    Optional<BackupResponse> tryStep(BackupRequest.Builder request);
 
     void retain(Retention retention);
 

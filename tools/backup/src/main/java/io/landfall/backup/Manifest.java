@@ -100,6 +100,11 @@ final class Manifest {
         return IntStream.rangeClosed(shards() + 1, shards() + catalog.getCollectionsCount());
     }
 
+    /// Whether the catalog has each collection that a copied landing names.
+    synchronized boolean namesEveryGroup() {
+        return groups.size() <= shards() + catalog.getCollectionsCount();
+    }
+
     BackupCollection collection(int group) {
         return catalog.getCollections(group - shards() - 1);
     }
