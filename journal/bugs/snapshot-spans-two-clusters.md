@@ -6,10 +6,10 @@
 
 **The cause.** A snapshot is many calls, and neither a page token nor a cut names its cluster.
 
-**The fix.** The client asks for the cluster's ID first and last, and fails with `OUT_OF_RANGE` if they differ.
+**The fix.** The first page tells the cluster's ID. Each later scan, the cut and each page of changes names it, and any other cluster answers `OUT_OF_RANGE`.
 
-**Cost.** Two more calls for each snapshot, whose answers list the collections. By the code, those need the directory's majority, so a client's snapshot now fails without it. No test shows that. The cure is to name the cluster in the answers to scans and cuts.
+**What failed.** The first fix listed the collections before and after, to compare the ID. That missed an address that went to another cluster and back, and made every snapshot need the directory's majority.
 
-**What is left.** An address that goes to another cluster and back within one snapshot is not noticed. That would need the ID in every request.
+**Cost.** An optional field in scans and cuts. A client's snapshot needs nodes that know it.
 
 **Test.** The snapshot cases of `ReplacedClusterTest`, `scripted.test.ts` and `test_replaced_cluster.py`.

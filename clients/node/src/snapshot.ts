@@ -1,10 +1,9 @@
 import { create } from "@bufbuild/protobuf";
 import { timestampDate } from "@bufbuild/protobuf/wkt";
-import { status } from "@grpc/grpc-js";
 import { requireOnly, requireText } from "./exact.js";
 import type { Answer, CollectionCut, Entry } from "./gen/landfall/v1/landfall_pb.js";
 import { EntrySchema } from "./gen/landfall/v1/landfall_pb.js";
-import { expect, LandfallError, type Request } from "./nodes.js";
+import { expect, type Request } from "./nodes.js";
 import type { Range } from "./scan.js";
 
 export interface SnapshotRange extends Range {
@@ -36,21 +35,22 @@ export async function takeSnapshot(ranges: SnapshotRange[], follow: boolean, ask
     requireText("The collection", range.collection);
     return { range: { ...range }, entries: [] as Entry[] };
   });
-  const clusterId = async () => expect("collections", await ask({ case: "listCollections", value: {} })).cluster;
-  const began = await clusterId();
+  // The first page tells it, and every later call names it, so that no other cluster answers.
+  let cluster = "";
   const earliest = new Map<string, bigint>();
   for (const { range, entries } of scans) {
     let pageToken = "";
     do {
-      const page = expect("scan", await ask({ case: "scan", value: { ...range, pageToken, limit: PAGE } }));
+      const page = expect("scan", await ask({ case: "scan", value: { ...range, pageToken, limit: PAGE, cluster } }));
+      cluster = page.cluster;
       earliest.set(range.collection, earliest.get(range.collection) ?? page.revision);
       entries.push(...page.entries);
       pageToken = page.nextPageToken;
     } while (pageToken);
   }
-  const cut = expect("cut", await ask({ case: "cut", value: { collections: [...earliest.keys()], follow } }));
+  const cut = expect("cut", await ask({ case: "cut", value: { collections: [...earliest.keys()], follow, cluster } }));
   for (const included of cut.collections) {
-    const written = await writtenSince(earliest.get(included.collection)!, included, ask);
+    const written = await writtenSince(earliest.get(included.collection)!, included, cluster, ask);
     for (const scan of scans.filter(({ range }) => range.collection === included.collection)) {
       scan.entries = merge(
         scan.entries,
@@ -58,22 +58,23 @@ export async function takeSnapshot(ranges: SnapshotRange[], follow: boolean, ask
       );
     }
   }
-  if ((await clusterId()) !== began) {
-    const message = "Another cluster took this one's place during the snapshot. Take it again.";
-    throw new LandfallError(status.OUT_OF_RANGE, message);
-  }
   return { scans: scans.map(({ entries }) => entries), time: timestampDate(cut.time!), cursor: cut.cursor };
 }
 
 /** In the order of their keys. A deleted one has revision 0. */
-async function writtenSince(after: bigint, { collection, through, also }: CollectionCut, ask: Ask): Promise<Entry[]> {
+async function writtenSince(
+  after: bigint,
+  { collection, through, also }: CollectionCut,
+  cluster: string,
+  ask: Ask,
+): Promise<Entry[]> {
   const last = also.at(-1) ?? through;
   const later = new Set(also);
   const written = new Map<string, Entry>();
   const addedOutside = new Map<string, bigint>();
   while (after < last) {
     const request = { collection, after, limit: Math.min(Number(last - after), PAGE), detail: true, following: true };
-    const { changes } = expect("changes", await ask({ case: "changes", value: request }));
+    const { changes } = expect("changes", await ask({ case: "changes", value: { ...request, cluster } }));
     for (const { revision, transaction, writes } of changes) {
       after = revision;
       for (const { key, value, delta } of writes) {

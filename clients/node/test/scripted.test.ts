@@ -29,16 +29,21 @@ async function clientOf(t: TestContext, script: (request: Call["request"]) => Js
 }
 
 /** Each cluster has five revisions, and gives one to a page. A scan puts a new one in the old one's place. */
-function replaceable(t: TestContext): Promise<Landfall> {
+function replaceable(t: TestContext, { hasDirectory = true } = {}): Promise<Landfall> {
   let cluster = "old";
   return clientOf(t, (request): JsonObject => {
     switch (request.case) {
-      case "scan":
+      case "scan": {
+        const scan = { revision: 3, cluster: request.value.cluster === undefined ? "" : cluster };
         cluster = "new";
-        return { scan: { revision: 3 } };
+        return { scan };
+      }
       case "read":
         return { read: { revision: 3 } };
       case "cut":
+        if ((request.value.cluster || cluster) !== cluster) {
+          return { failure: { code: status.OUT_OF_RANGE } };
+        }
         return {
           cut: { cursor: cluster, time: "2027-01-01T00:00:00Z", collections: [{ collection: "c", through: 5 }] },
         };
@@ -47,7 +52,7 @@ function replaceable(t: TestContext): Promise<Landfall> {
           ? { changes: { cluster, revision: 5, changes: [{ revision: Number(request.value.after) + 1 }] } }
           : { failure: { code: status.OUT_OF_RANGE } };
       default:
-        return { collections: { cluster } };
+        return hasDirectory ? { collections: { cluster } } : { failure: { code: status.UNIMPLEMENTED } };
     }
   });
 }
@@ -78,8 +83,8 @@ test("a refused follower goes on from a new revision, and no other does", async 
   await Promise.all([2n, 3n, 4n].map((stale) => refused(landfall.followChanges("c", stale).next())));
 });
 
-test("a snapshot is of one cluster", async (t) => {
-  const landfall = await replaceable(t);
+test("a snapshot is of one cluster, and needs no directory", async (t) => {
+  const landfall = await replaceable(t, { hasDirectory: false });
   await refused(landfall.snapshot([{ collection: "c" }]));
   assert.equal((await landfall.snapshot([{ collection: "c" }], { follow: true })).cursor, "new");
 });

@@ -10,24 +10,26 @@ from landfall import Code, Landfall, LandfallError
 class ReplacedClusterTest(unittest.TestCase):
     def setUp(self):
         self.cluster = "old"
+        self.listings = 0
         self.landfall = Landfall(ScriptedNode(self, self.answer).address)
         self.addCleanup(self.landfall.close)
 
     def answer(self, call):
         match call.WhichOneof("request"):
             case "list_collections":
+                self.listings += 1
                 return {"collections": {"cluster": self.cluster}}
             case "scan":
-                self.cluster = "new"
-                return {"scan": {"revision": 3}}
+                told, self.cluster = self.cluster if call.scan.HasField("cluster") else "", "new"
+                return {"scan": {"revision": 3, "cluster": told}}
             case "read":
                 return {"read": {"revision": 3}}
-            case "cut":
+            case "cut" if call.cut.cluster in ("", self.cluster):
                 return {"cut": {"cursor": self.cluster, "collections": [{"collection": "c", "through": 5}]}}
             case "changes" if call.changes.cluster in ("", self.cluster):
                 changes = [{"revision": call.changes.after + 1}]
                 return {"changes": {"cluster": self.cluster, "revision": 5, "changes": changes}}
-            case "changes":
+            case "changes" | "cut":
                 return {"failure": {"code": Code.OUT_OF_RANGE}}
         return PONG
 
@@ -69,3 +71,4 @@ class ReplacedClusterTest(unittest.TestCase):
     def test_a_snapshot_is_of_one_cluster(self):
         self.assert_refused(self.landfall.snapshot, ["c"])
         self.assertEqual(self.landfall.snapshot(["c"], follow=True).cursor, "new")
+        self.assertEqual(self.listings, 0, "calls that need the directory")

@@ -4,7 +4,6 @@ from collections.abc import Awaitable, Callable, Iterable
 from datetime import datetime, timezone
 from typing import NamedTuple, TypeAlias
 
-from landfall._errors import Code, LandfallError
 from landfall._outcomes import Outcome, outcome_of
 from landfall._values import Entry, Value, entries_of, require_text, value_of
 from landfall.v1 import landfall_pb2 as pb
@@ -82,27 +81,25 @@ async def take_snapshot(given: Iterable[str | Range], follow: bool, ask: _Ask) -
     if isinstance(given, (str, Range)):
         raise TypeError("The ranges must be a list, of collections' names or of Range.")
     scans: list[tuple[Range, dict[str, Entry]]] = [(_checked(each), {}) for each in given]
-    listing = pb.Call(list_collections=pb.ListCollectionsRequest())
-    cluster_id = (await ask(listing)).collections.cluster
+    cluster_id = ""  # The first page tells it, and every later call names it, so that no other cluster answers.
     earliest: dict[str, int] = {}
     for wanted, entries in scans:
         call = pb.Call(scan={**wanted._asdict(), "limit": _PAGE})
         while True:
+            call.scan.cluster = cluster_id
             page = (await ask(call)).scan
+            cluster_id = page.cluster
             earliest.setdefault(wanted.collection, page.revision)
             entries.update((entry.key, entry) for entry in entries_of(page.entries))
             if not page.next_page_token:
                 break
             call.scan.page_token = page.next_page_token
-    cut = (await ask(pb.Call(cut=pb.CutRequest(collections=list(earliest), follow=follow)))).cut
+    cut = (await ask(pb.Call(cut=pb.CutRequest(collections=list(earliest), follow=follow, cluster=cluster_id)))).cut
     for included in cut.collections:
-        written = await _written_since(earliest[included.collection], included, ask)
+        written = await _written_since(earliest[included.collection], included, cluster_id, ask)
         for wanted, entries in scans:
             if wanted.collection == included.collection:
                 entries.update((key, entry) for key, entry in written.items() if _covers(wanted, key))
-    if (await ask(listing)).collections.cluster != cluster_id:
-        message = "Another cluster took this one's place during the snapshot. Take it again."
-        raise LandfallError(Code.OUT_OF_RANGE, message)
     found = [[entries[key] for key in sorted(entries) if entries[key].revision] for _, entries in scans]
     return Snapshot(found, cut.time.ToDatetime(timezone.utc), cut.cursor)
 
@@ -116,7 +113,7 @@ def _covers(wanted: Range, key: str) -> bool:
     return key.startswith(wanted.prefix) and key >= wanted.start and (not wanted.end or key < wanted.end)
 
 
-async def _written_since(after: int, included: pb.CollectionCut, ask: _Ask) -> dict[str, Entry]:
+async def _written_since(after: int, included: pb.CollectionCut, cluster_id: str, ask: _Ask) -> dict[str, Entry]:
     """A deleted key has revision 0."""
     also = set(included.also)
     last = max(also, default=included.through)
@@ -124,7 +121,12 @@ async def _written_since(after: int, included: pb.CollectionCut, ask: _Ask) -> d
     added_outside: dict[str, int] = {}
     while after < last:
         request = pb.ChangesRequest(
-            collection=included.collection, after=after, limit=min(last - after, _PAGE), detail=True, following=True
+            collection=included.collection,
+            after=after,
+            limit=min(last - after, _PAGE),
+            detail=True,
+            following=True,
+            cluster=cluster_id,
         )
         for change in (await ask(pb.Call(changes=request))).changes.changes:
             after = change.revision

@@ -133,7 +133,7 @@ class Entry(_message.Message):
     def __init__(self, key: _Optional[str] = ..., revision: _Optional[int] = ..., text: _Optional[str] = ..., bytes: _Optional[bytes] = ..., int: _Optional[int] = ..., transaction: _Optional[str] = ..., provisional: bool = ...) -> None: ...
 
 class ScanRequest(_message.Message):
-    __slots__ = ("collection", "prefix", "start", "end", "limit", "page_token", "local", "reverse")
+    __slots__ = ("collection", "prefix", "start", "end", "limit", "page_token", "local", "reverse", "cluster")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FIELD_NUMBER: _ClassVar[int]
     START_FIELD_NUMBER: _ClassVar[int]
@@ -142,6 +142,7 @@ class ScanRequest(_message.Message):
     PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
     LOCAL_FIELD_NUMBER: _ClassVar[int]
     REVERSE_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
     collection: str
     prefix: str
     start: str
@@ -150,17 +151,20 @@ class ScanRequest(_message.Message):
     page_token: str
     local: bool
     reverse: bool
-    def __init__(self, collection: _Optional[str] = ..., prefix: _Optional[str] = ..., start: _Optional[str] = ..., end: _Optional[str] = ..., limit: _Optional[int] = ..., page_token: _Optional[str] = ..., local: bool = ..., reverse: bool = ...) -> None: ...
+    cluster: str
+    def __init__(self, collection: _Optional[str] = ..., prefix: _Optional[str] = ..., start: _Optional[str] = ..., end: _Optional[str] = ..., limit: _Optional[int] = ..., page_token: _Optional[str] = ..., local: bool = ..., reverse: bool = ..., cluster: _Optional[str] = ...) -> None: ...
 
 class ScanResponse(_message.Message):
-    __slots__ = ("revision", "entries", "next_page_token")
+    __slots__ = ("revision", "entries", "next_page_token", "cluster")
     REVISION_FIELD_NUMBER: _ClassVar[int]
     ENTRIES_FIELD_NUMBER: _ClassVar[int]
     NEXT_PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
     revision: int
     entries: _containers.RepeatedCompositeFieldContainer[Entry]
     next_page_token: str
-    def __init__(self, revision: _Optional[int] = ..., entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., next_page_token: _Optional[str] = ...) -> None: ...
+    cluster: str
+    def __init__(self, revision: _Optional[int] = ..., entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., next_page_token: _Optional[str] = ..., cluster: _Optional[str] = ...) -> None: ...
 
 class ChangesRequest(_message.Message):
     __slots__ = ("collection", "after", "limit", "local", "wait", "following", "cluster", "detail")
@@ -279,22 +283,26 @@ class SnapshotEntries(_message.Message):
     def __init__(self, collection: _Optional[str] = ..., entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ...) -> None: ...
 
 class CutRequest(_message.Message):
-    __slots__ = ("collections", "follow")
+    __slots__ = ("collections", "follow", "cluster")
     COLLECTIONS_FIELD_NUMBER: _ClassVar[int]
     FOLLOW_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
     collections: _containers.RepeatedScalarFieldContainer[str]
     follow: bool
-    def __init__(self, collections: _Optional[_Iterable[str]] = ..., follow: bool = ...) -> None: ...
+    cluster: str
+    def __init__(self, collections: _Optional[_Iterable[str]] = ..., follow: bool = ..., cluster: _Optional[str] = ...) -> None: ...
 
 class CutResponse(_message.Message):
-    __slots__ = ("collections", "time", "cursor")
+    __slots__ = ("collections", "time", "cursor", "number")
     COLLECTIONS_FIELD_NUMBER: _ClassVar[int]
     TIME_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
+    NUMBER_FIELD_NUMBER: _ClassVar[int]
     collections: _containers.RepeatedCompositeFieldContainer[CollectionCut]
     time: _timestamp_pb2.Timestamp
     cursor: str
-    def __init__(self, collections: _Optional[_Iterable[_Union[CollectionCut, _Mapping]]] = ..., time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., cursor: _Optional[str] = ...) -> None: ...
+    number: int
+    def __init__(self, collections: _Optional[_Iterable[_Union[CollectionCut, _Mapping]]] = ..., time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., cursor: _Optional[str] = ..., number: _Optional[int] = ...) -> None: ...
 
 class CollectionCut(_message.Message):
     __slots__ = ("collection", "through", "also")

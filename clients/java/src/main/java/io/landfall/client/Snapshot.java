@@ -2,7 +2,6 @@ package io.landfall.client;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Timestamp;
-import io.grpc.Status;
 import io.landfall.api.Change;
 import io.landfall.api.ChangesRequest;
 import io.landfall.api.CollectionCut;
@@ -70,6 +69,9 @@ public final class Snapshot implements AutoCloseable {
     private final FileChannel file;
     private final CutResponse cut;
 
+    /** The first page tells it, and every later call names it, so that no other cluster answers. */
+    private String clusterId = "";
+
     /** It scans first, so that the cut holds all that the pages show, and then applies the cut's later changes. */
     Snapshot(AsyncLandfall landfall, List<SnapshotScan> scans, boolean follow) {
         ranges = scans.stream().map(Range::new).toList();
@@ -79,21 +81,16 @@ public final class Snapshot implements AutoCloseable {
                 StandardOpenOption.WRITE,
                 StandardOpenOption.DELETE_ON_CLOSE));
         try {
-            String clusterId = Landfall.await(landfall.clusterId());
             Map<String, Long> earliest = new HashMap<>();
             ranges.forEach(range -> earliest.merge(range.scan.getCollection(), scan(landfall, range), Math::min));
             cut = Landfall.await(landfall.takeCut(CutRequest.newBuilder()
                     .addAllCollections(earliest.keySet())
                     .setFollow(follow)
+                    .setCluster(clusterId)
                     .build()));
             cut.getCollectionsList()
-                    .forEach(included -> catchUp(
-                            landfall, clusterId, included, earliest.getOrDefault(included.getCollection(), 0L)));
-            if (!Landfall.await(landfall.clusterId()).equals(clusterId)) {
-                throw new LandfallException(
-                        Status.Code.OUT_OF_RANGE,
-                        "Another cluster took this one's place during the snapshot. Take it again.");
-            }
+                    .forEach(included ->
+                            catchUp(landfall, included, earliest.getOrDefault(included.getCollection(), 0L)));
         } catch (RuntimeException e) {
             close();
             throw e;
@@ -139,7 +136,9 @@ public final class Snapshot implements AutoCloseable {
                 .setLimit(PAGE);
         long first = Long.MAX_VALUE;
         do {
-            ScanResponse page = Landfall.await(landfall.scan(request.build()));
+            ScanResponse page =
+                    Landfall.await(landfall.scan(request.setCluster(clusterId).build()));
+            clusterId = page.getCluster();
             first = Math.min(first, page.getRevision());
             request.setPageToken(page.getNextPageToken());
             ByteBuffer bytes = ByteBuffer.wrap(page.toByteArray());
@@ -156,7 +155,7 @@ public final class Snapshot implements AutoCloseable {
         return first;
     }
 
-    private void catchUp(AsyncLandfall landfall, String clusterId, CollectionCut included, long scanned) {
+    private void catchUp(AsyncLandfall landfall, CollectionCut included, long scanned) {
         Set<Long> also = new HashSet<>(included.getAlsoList());
         long last = also.stream().reduce(included.getThrough(), Math::max);
         List<Range> own = ranges.stream()

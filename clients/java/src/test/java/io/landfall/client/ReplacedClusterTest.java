@@ -12,6 +12,7 @@ import io.landfall.api.ScanRequest;
 import io.landfall.api.SnapshotScan;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 /** Another cluster comes to answer at the client's address. Each has five revisions, and gives one to a page. */
 class ReplacedClusterTest {
     private volatile String cluster = "old";
+    private final AtomicInteger listings = new AtomicInteger();
     private final ScriptedNode node = new ScriptedNode(this::answer);
     private final Landfall landfall = Landfall.connect(node.address());
 
@@ -74,6 +76,7 @@ class ReplacedClusterTest {
         try (Snapshot again = landfall.snapshotToFollow(all)) {
             assertThat(again.cursor()).isEqualTo("new");
         }
+        assertThat(listings).as("calls that need the directory").hasValue(0);
     }
 
     private static void assertRefused(ThrowingCallable call) {
@@ -85,10 +88,14 @@ class ReplacedClusterTest {
     private Answer.Builder answer(Call call) {
         Answer.Builder answer = Answer.newBuilder();
         ChangesRequest changes = call.getChanges();
-        if (call.hasListCollections()) {
+        String pinned = call.getScan().getCluster() + call.getCut().getCluster();
+        if (!pinned.isEmpty() && !pinned.equals(cluster)) {
+            return ScriptedNode.failure(Status.Code.OUT_OF_RANGE);
+        } else if (call.hasListCollections()) {
+            listings.incrementAndGet();
             answer.getCollectionsBuilder().setCluster(cluster);
         } else if (call.hasScan()) {
-            answer.getScanBuilder().setRevision(3);
+            answer.getScanBuilder().setRevision(3).setCluster(call.getScan().hasCluster() ? cluster : "");
             cluster = "new";
         } else if (call.hasRead()) {
             answer.getReadBuilder().setRevision(3);

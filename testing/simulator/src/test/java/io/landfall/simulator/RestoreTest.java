@@ -79,6 +79,22 @@ class RestoreTest {
     }
 
     @Test
+    void aSnapshotOfTheOldClusterDoesNotGoOnInTheRestoredOne() throws IOException {
+        old.access.create("money");
+        old.backUp(folder);
+        restored.restore(folder, new Target.Latest());
+        String id =
+                old.call("scan { collection: 'money' cluster: '' }").getScan().getCluster();
+
+        for (String call : List.of(
+                "scan { collection: 'money' cluster: '" + id + "' }",
+                "cut { collections: 'money' cluster: '" + id + "' }")) {
+            assertThat(old.call(call).hasFailure()).isFalse();
+            assertThat(restored.call(call).getFailure().getCode()).isEqualTo(Status.Code.OUT_OF_RANGE.value());
+        }
+    }
+
+    @Test
     void revocationsHoldBeforeAnyCollectionExists() throws IOException {
         old.access.create("secrets");
         old.access.revoke("leaked");

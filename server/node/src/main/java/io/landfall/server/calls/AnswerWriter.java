@@ -45,13 +45,16 @@ final class AnswerWriter {
         return this;
     }
 
-    AnswerWriter scan(ToGateway.Page page) {
+    /// @param cluster empty if the caller did not ask for it
+    AnswerWriter scan(ToGateway.Page page, String cluster) {
         expect(page.keys(), page.states().states());
         int response = begin(Answer.ResponseCase.SCAN);
         out.number(ScanResponse.REVISION_FIELD_NUMBER, page.states().revision());
         entries(ScanResponse.ENTRIES_FIELD_NUMBER, page.keys(), page.states().states());
         byte[] token = NameRules.toToken(page.next()).getBytes(UTF_8);
-        out.bytesUnlessEmpty(ScanResponse.NEXT_PAGE_TOKEN_FIELD_NUMBER, token).end(response);
+        out.bytesUnlessEmpty(ScanResponse.NEXT_PAGE_TOKEN_FIELD_NUMBER, token)
+                .bytesUnlessEmpty(ScanResponse.CLUSTER_FIELD_NUMBER, cluster.getBytes(UTF_8))
+                .end(response);
         return this;
     }
 

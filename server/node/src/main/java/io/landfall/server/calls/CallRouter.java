@@ -7,6 +7,7 @@ import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.ChangesRequest;
 import io.landfall.api.ChangesResponse;
+import io.landfall.api.CutRequest;
 import io.landfall.api.ListCollectionsResponse;
 import io.landfall.api.ScanRequest;
 import io.landfall.core.directory.Catalog;
@@ -56,6 +57,9 @@ public final class CallRouter {
 
     /// Sorting thousands of collections for each call would let a client occupy a loop.
     private record Listing(Catalog of, ListCollectionsResponse response) {}
+
+    private static final String OTHER_CLUSTERS_PAGES =
+            "the earlier pages are from another cluster, or from before a restore; begin the scan or snapshot again";
 
     private final List<Gateway> gateways;
     private final List<AnswerBatcher> batchers;
@@ -216,7 +220,7 @@ public final class CallRouter {
             case ACKNOWLEDGE -> ledger.acknowledge(given.message().getAcknowledge());
             case READ -> read(given, known);
             case SNAPSHOT -> SnapshotCall.plan(given.message().getSnapshot(), known, cuts);
-            case CUT -> cuts.plan(given.message().getCut(), known);
+            case CUT -> cut(given.message().getCut(), known);
             case CLUSTER_CHANGES -> ClusterPage.plan(given.message().getClusterChanges(), known, cuts, ledger);
             case SCAN -> scan(given.message().getScan(), known);
             case CHANGES -> changes(given.message().getChanges(), known);
@@ -254,7 +258,20 @@ public final class CallRouter {
                 }));
     }
 
-    private static Plan scan(ScanRequest request, Catalog known) {
+    private Plan cut(CutRequest request, Catalog known) {
+        requireCluster(request.getCluster(), OTHER_CLUSTERS_PAGES);
+        return cuts.plan(request, known);
+    }
+
+    /// @param named empty for any
+    private void requireCluster(String named, String refusal) {
+        if (!named.isEmpty() && !named.equals(clusterName)) {
+            throw new ApiException(Status.Code.OUT_OF_RANGE, refusal);
+        }
+    }
+
+    private Plan scan(ScanRequest request, Catalog known) {
+        requireCluster(request.getCluster(), OTHER_CLUSTERS_PAGES);
         Message scan = RequestMapper.scan(request);
         int group = NameRules.collection(request.getCollection(), known);
         return new Plan(
@@ -263,15 +280,14 @@ public final class CallRouter {
                         group,
                         scan,
                         ToGateway.Page.class,
-                        page -> exchange.answer(exchange.writer().scan(page))));
+                        page -> exchange.answer(
+                                exchange.writer().scan(page, request.hasCluster() ? clusterName : ""))));
     }
 
     private Plan changes(ChangesRequest request, Catalog known) {
-        if (!request.getCluster().isEmpty() && !request.getCluster().equals(clusterName)) {
-            throw new ApiException(
-                    Status.Code.OUT_OF_RANGE,
-                    "that position is from another cluster, or from before a restore; scan the collection, and go on from the revision of the scan's first page, with this cluster's ID");
-        }
+        requireCluster(
+                request.getCluster(),
+                "that position is from another cluster, or from before a restore; scan the collection, and go on from the revision of the scan's first page, with this cluster's ID");
         ToCollection.ListChanges asked = RequestMapper.changes(request);
         int waitMillis = RequestMapper.waitMillis(request.getWait());
         if (waitMillis > 0 && asked.local()) {
