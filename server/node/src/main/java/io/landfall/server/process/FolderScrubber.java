@@ -18,6 +18,7 @@ record FolderScrubber(DataFolder folder, NodeIdentity identity, FileSharedLog lo
     /// About a gigabyte an hour.
     private static final int STEP_BYTES = 1 << 20;
 
+    private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
     private static final Duration BETWEEN_STEPS = Duration.ofSeconds(4);
     private static final Duration BETWEEN_ROUNDS = Duration.ofSeconds(30);
 
@@ -28,16 +29,24 @@ record FolderScrubber(DataFolder folder, NodeIdentity identity, FileSharedLog lo
     public void run() {
         try {
             for (long next = 0; ; ) {
-                Thread.sleep(BETWEEN_ROUNDS);
+                watchTailFor(BETWEEN_ROUNDS);
                 healIdentity();
                 next = log.scrub(next, STEP_BYTES);
                 for (int steps = 1; next != 0 && steps < MOST_STEPS_IN_A_ROUND; steps++) {
-                    Thread.sleep(BETWEEN_STEPS);
+                    watchTailFor(BETWEEN_STEPS);
                     next = log.scrub(next, STEP_BYTES);
                 }
             }
         } catch (InterruptedException _) {
             // The process is ending.
+        }
+    }
+
+    /// The log checks its tail at each write, and an idle one has none.
+    private void watchTailFor(Duration pause) throws InterruptedException {
+        for (long looks = pause.dividedBy(BETWEEN_LOOKS); looks > 0; looks--) {
+            Thread.sleep(BETWEEN_LOOKS);
+            log.checkTail();
         }
     }
 

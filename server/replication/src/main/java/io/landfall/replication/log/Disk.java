@@ -53,7 +53,7 @@ public interface Disk {
     /// Asks that the next read of the file's first bytes come from the disk itself, and not from a cache.
     default void evict(String name, long bytes) {}
 
-    /// Whether the name is known to stand for another file by now than the one that was opened.
+    /// Whether the name is known to stand for no file by now, or for another than the one that was opened.
     default boolean isReplaced(String name, File opened) {
         return false;
     }

@@ -54,6 +54,10 @@ final class Segments {
                 disk.delete(name);
             }
         }
+        return basesOf(names);
+    }
+
+    private static List<Long> basesOf(List<String> names) {
         return names.stream()
                 .filter(SEGMENT_NAME.asMatchPredicate())
                 .map(name -> Long.parseLong(name.substring(0, 16), 16))
@@ -209,6 +213,7 @@ final class Segments {
     ///
     /// @param damagedAt no file up to this position is kept as a spare, since it may have a bad sector or be gone
     synchronized void removeBefore(long base, long damagedAt) throws IOException {
+        boolean isHealing = damagedAt >= firstBase();
         for (Segment segment : List.copyOf(byBase.headMap(base).values())) {
             byBase.remove(segment.base());
             segment.file().close();
@@ -221,6 +226,10 @@ final class Segments {
                 disk.delete(name);
                 disk.syncFolder();
             }
+        }
+        if (isHealing) {
+            // An old copy of the folder brings back segments that were trimmed, and a start would stop at their gap.
+            setAside(basesOf(disk.list()).stream().filter(old -> old < base).toList());
         }
     }
 
@@ -242,11 +251,17 @@ final class Segments {
         if (isMissing(name)) {
             throw new IOException(name + " is missing");
         }
-        if (disk.isReplaced(name, segment.file())) {
-            throw new IOException(name + " has been replaced by another file");
-        }
+        checkName(segment);
         if (!segment.equals(Segment.readHeader(segment.file(), segment.base()))) {
             throw new IOException(name + " has no intact header");
+        }
+    }
+
+    /// Fails if the segment's name no longer stands for the file that is open.
+    void checkName(Segment segment) throws IOException {
+        String name = name(segment.base());
+        if (disk.isReplaced(name, segment.file())) {
+            throw new IOException(name + " is gone, or has been replaced by another file");
         }
     }
 

@@ -2,7 +2,6 @@ package io.landfall.replication.log;
 
 import static io.landfall.replication.log.SharedLog.Condition.UNCONFIRMED;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -106,15 +106,30 @@ class LogScrubTest {
         assertThat(log.start()).isEqualTo(afterwards);
     }
 
-    /// See "A node whose log folder is swapped looks sound" among the known issues.
     @Test
-    void knownIssueUntilTheScrubWritesGoToTheFolderThatWasReplaced(@TempDir Path elsewhere) throws IOException {
+    void theFirstWriteFindsThatTheFolderWasReplaced(@TempDir Path elsewhere) throws IOException {
         replaceTheFolderByItsCopy(elsewhere);
         append(4);
 
-        long damageEnd = log.damageEnd();
+        assertThat(log.damageEnd()).isPositive();
+    }
 
-        assertThatThrownBy(() -> assertThat(damageEnd).isPositive()).isInstanceOf(AssertionError.class);
+    @Test
+    void healingRidsTheFolderOfSegmentsThatAnOldCopyBroughtBack(@TempDir Path elsewhere) throws Exception {
+        reopenWithoutThreads();
+        append(SEGMENT_BYTES);
+        Path trimmed = firstSegment();
+        byte[] content = Files.readAllBytes(trimmed);
+        append(SEGMENT_BYTES);
+        log.trim(append(4));
+        replaceTheFolderByItsCopy(elsewhere);
+        Files.write(trimmed, content);
+
+        log.checkTail();
+        append(4);
+        log.trim(log.damageEnd());
+
+        assertThat(FileSharedLog.inspect(folder, (_, _) -> {})).isEqualTo(UNCONFIRMED);
     }
 
     private void replaceTheFolderByItsCopy(Path elsewhere) throws IOException {
@@ -149,6 +164,18 @@ class LogScrubTest {
         } finally {
             writing.join();
         }
+    }
+
+    private void reopenWithoutThreads() throws IOException {
+        record Inline(Executor writer, Executor background) implements FileSharedLog.Workers {}
+        log.close();
+        log = new FileSharedLog(
+                new RealDisk(folder),
+                new DurablePosition.InMemory(),
+                new Inline(Runnable::run, Runnable::run),
+                new Random(),
+                SEGMENT_BYTES);
+        log.replay((_, _) -> {});
     }
 
     private void scrub(int stepBytes) {
