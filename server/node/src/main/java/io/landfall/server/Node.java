@@ -60,6 +60,7 @@ import java.util.function.Supplier;
 public final class Node implements NodeService {
     private static final long LEARN_NANOS = SECONDS.toNanos(5);
     private static final long HAND_OVER_AGAIN_NANOS = SECONDS.toNanos(1) / 2;
+    private static final long LEAST_REPLAY_BYTES = 32 << 20;
 
     private final CatalogCache catalog;
     private final boolean isAlone;
@@ -127,8 +128,10 @@ public final class Node implements NodeService {
                         members,
                         settings.raft(),
                         platform.random(),
-                        // Nothing else uses the budget yet.
-                        heap.hasShrunk(catalog.get()) ? budget.capacityBytes() : Long.MAX_VALUE);
+                        // Nothing else uses the heap yet. A log that this heap has bounded takes under half of it.
+                        heap.hasShrunk(catalog.get())
+                                ? budget.capacityBytes()
+                                : Math.max(LEAST_REPLAY_BYTES, 2 * budget.capacityBytes()));
         meters = new MetricsCollector(loops, groups, platform.log());
         sampler = new NodeSampler(first, meters, groups, members, catalog);
         overviewCollector = new OverviewCollector(

@@ -22,6 +22,7 @@ public final class LogReplay implements SharedLog.BlockReader {
     private final Map<Integer, Found> groups = new TreeMap<>();
     private final long mostHeapBytes;
     private long unweighedBytes;
+    private boolean isShortOfHeap;
     private NodeIncarnation.Saved lastRun = NodeIncarnation.Saved.NOTHING;
     private OptionalLong lastLease = OptionalLong.empty();
 
@@ -29,7 +30,8 @@ public final class LogReplay implements SharedLog.BlockReader {
         this(Long.MAX_VALUE);
     }
 
-    /// @param mostHeapBytes the node stops once what has been read takes more than about this
+    /// @param mostHeapBytes past about this, committed entries are left to a [LongReplay]. The node stops if the rest
+    /// take more
     public LogReplay(long mostHeapBytes) {
         this.mostHeapBytes = mostHeapBytes;
     }
@@ -37,7 +39,7 @@ public final class LogReplay implements SharedLog.BlockReader {
     /// One group's records. The log is trimmed wherever a file ends, so they can begin with any kind.
     static final class Found {
         final LogIndex index = new LogIndex();
-        /// The entries after the base.
+        /// The entries after the base, or only the last of them if the heap is short.
         final Deque<LogEntry> entries = new ArrayDeque<>();
 
         @Nullable
@@ -61,6 +63,13 @@ public final class LogReplay implements SharedLog.BlockReader {
                     + entries.stream()
                             .mapToLong(entry -> HEAP_PER_ENTRY + ValueCodec.payload(entry).length)
                             .sum();
+        }
+
+        /// The last one stays, and shows where those end that must be read again.
+        private void dropCommitted() {
+            while (entries.size() > 1 && entries.getFirst().getIndex() <= committed) {
+                entries.removeFirst();
+            }
         }
 
         private void entry(LogEntry entry, LogBlock block, int offset, int size) {
@@ -134,13 +143,22 @@ public final class LogReplay implements SharedLog.BlockReader {
         unweighedBytes += blockBytes;
         if (unweighedBytes > mostHeapBytes / WEIGHINGS_PER_LIMIT) {
             unweighedBytes = 0;
-            if (groups.values().stream().mapToLong(Found::heapBytes).sum() > mostHeapBytes) {
+            isShortOfHeap |= isTooHeavy();
+            if (!isShortOfHeap) {
+                return;
+            }
+            groups.values().forEach(Found::dropCommitted);
+            if (isTooHeavy()) {
                 throw Halt.because(
-                        "its heap is too small for the log that it wrote with a larger one. Start it with that heap."
+                        "its heap is too small for the log that it wrote. Start it with a larger one."
                                 + " Or, if `landfall status` shows every group serving, with an empty data folder",
                         null);
             }
         }
+    }
+
+    private boolean isTooHeavy() {
+        return groups.values().stream().mapToLong(Found::heapBytes).sum() > mostHeapBytes;
     }
 
     /// Whether there are entries that a start will discard, because what came before them is missing.

@@ -87,7 +87,7 @@ final class RaftMember {
         salvage = new SalvageRetries(this);
     }
 
-    /// @param replayed the entries after the log's base
+    /// @param replayed the entries after the log's base, of which the first committed ones may be left out
     void start(Collection<LogEntry> replayed) {
         if (isRetired()) {
             return;
@@ -108,9 +108,21 @@ final class RaftMember {
         if (log.contradicts(applied.index(), applied.term())) {
             recovery.onFork();
         }
-        replayed.stream()
-                .filter(entry -> entry.getIndex() <= log.committed())
-                .forEach(entry -> apply(entry.getIndex(), entry.getTerm(), ValueCodec.payload(entry)));
+        long lastLeftOut = replayed.isEmpty() ? 0 : replayed.iterator().next().getIndex() - 1;
+        if (lastLeftOut <= applied.index()) {
+            finishStart(replayed);
+            return;
+        }
+        List<LogEntry> rest = List.copyOf(replayed);
+        replacingState = true;
+        worker.longReplay().bringUpTo(this, lastLeftOut, this::apply, () -> {
+            replacingState = false;
+            finishStart(rest);
+        });
+    }
+
+    private void finishStart(Collection<LogEntry> replayed) {
+        replayed.stream().filter(entry -> entry.getIndex() <= log.committed()).forEach(this::apply);
         uncommitted = replayed.stream()
                 .filter(entry -> entry.getIndex() > log.committed())
                 .toList();
@@ -338,6 +350,10 @@ final class RaftMember {
         log.commit(index);
         apply(index, log.index().termAt(index), entry);
         worker.applied(entry.length);
+    }
+
+    private void apply(LogEntry entry) {
+        apply(entry.getIndex(), entry.getTerm(), ValueCodec.payload(entry));
     }
 
     private void apply(long index, int term, byte[] entry) {

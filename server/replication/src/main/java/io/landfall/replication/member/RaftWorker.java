@@ -44,6 +44,7 @@ public final class RaftWorker {
     private final RaftServices services;
     private final RandomGenerator random;
     private final LogWriter writer;
+    private final LongReplay longReplay = new LongReplay();
     private final AppendBatcher batches = new AppendBatcher(this);
     private final long bytesPerHeapMark;
     private final IntObjectMap<RaftMember> byGroup = new IntObjectHashMap<>();
@@ -544,6 +545,10 @@ public final class RaftWorker {
 
     RandomGenerator random() {
         return random;
+    }
+
+    LongReplay longReplay() {
+        return longReplay;
     }
 
     LogWriter writer() {

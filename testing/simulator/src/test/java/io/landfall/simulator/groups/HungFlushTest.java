@@ -30,4 +30,21 @@ class HungFlushTest {
         hang.complete(null);
         cluster.awaitConvergence();
     }
+
+    @Test
+    void logsThatAreFarLongerThanTheHeapAreReplayedInPieces() {
+        Cluster cluster = new Cluster(1, 3, RaftSettings.defaults());
+        Cluster.FOUNDERS.forEach(node -> cluster.machine(node).configure(2, 1 << 20));
+        cluster.bootAll().awaitConvergence();
+        SharedLog log = cluster.machine(0).process().log();
+        cluster.extraEntryBytes = 20_000;
+        cluster.await("the log is long", Duration.ofMinutes(5), () -> log.end() > 8 << 20);
+        cluster.extraEntryBytes = 0;
+
+        Cluster.FOUNDERS.forEach(node -> cluster.machine(node).losePower());
+        cluster.mostReplayBytes = 1 << 20;
+        cluster.bootAll().awaitConvergence();
+
+        assertThat(cluster.count("logs_discarded")).isZero();
+    }
 }
