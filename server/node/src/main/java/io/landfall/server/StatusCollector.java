@@ -149,7 +149,8 @@ final class StatusCollector {
         } else if (recovering || missing > 0 || !knewItsGroups || catalog.owesFirstLease()) {
             status.setState(NodeStatus.State.UNCONFIRMED);
         } else {
-            status.setState(status.getGroupsWithoutLeader() > 0 ? NodeStatus.State.WAITING : NodeStatus.State.SERVING);
+            boolean waits = status.getGroupsWithoutLeader() > 0 || groups.mayBeSuperseded();
+            status.setState(waits ? NodeStatus.State.WAITING : NodeStatus.State.SERVING);
         }
     }
 

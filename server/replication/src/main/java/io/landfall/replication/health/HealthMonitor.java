@@ -1,5 +1,7 @@
 package io.landfall.replication.health;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.landfall.replication.loop.Loop;
 import io.landfall.replication.net.Network;
 import io.netty.buffer.ByteBuf;
@@ -38,6 +40,9 @@ public final class HealthMonitor {
     /// As long as a leader waits before it calls a voter silent.
     private static final int UNHEARD_TICKS = 50;
 
+    /// In a pause this long, another process may have been started in this one's place.
+    private static final long SLEEP_NANOS = SECONDS.toNanos(3);
+
     private final int self;
     private final Loop loop;
     private final Network network;
@@ -61,7 +66,10 @@ public final class HealthMonitor {
     /// The longest that this node's own ticks have lately been apart, in ticks.
     private double ownGap;
 
+    private long wokeNanos;
+
     private volatile long tickedNanos;
+    private volatile boolean isUnansweredSinceWaking;
     private volatile boolean hasJustWoken;
     private volatile boolean hadTraffic;
     private volatile HealthView view = HealthView.SOUND;
@@ -89,6 +97,12 @@ public final class HealthMonitor {
         return loop.nanoTime() - tickedNanos >= PeerHealth.FAILURE_PROBES * tickNanos
                 || hasJustWoken
                 || view.isCutOff();
+    }
+
+    /// Whether this process has slept for long, and no peer has answered it since. Any thread may call, also before the
+    /// loop wakes.
+    public boolean mayBeSuperseded() {
+        return loop.nanoTime() - tickedNanos >= SLEEP_NANOS || isUnansweredSinceWaking;
     }
 
     /// Says that a group here has had work. Any thread may call.
@@ -136,6 +150,9 @@ public final class HealthMonitor {
         double gap = (double) (nanos - tickedNanos) / tickNanos;
         wakingUntil = gap >= PeerHealth.FAILURE_PROBES ? now + WAKING_TICKS : wakingUntil;
         hasJustWoken = now < wakingUntil;
+        boolean hasSlept = nanos - tickedNanos >= SLEEP_NANOS;
+        wokeNanos = hasSlept ? nanos : wokeNanos;
+        isUnansweredSinceWaking = (isUnansweredSinceWaking || hasSlept) && !peers.isEmpty();
         tickedNanos = nanos;
         ownGap = Math.max(ownGap * PeerHealth.FADE, gap < PeerHealth.FAILURE_PROBES ? gap : 0);
     }
@@ -256,6 +273,9 @@ public final class HealthMonitor {
             case Probe.Pong(Probe.Stamp stamp) -> {
                 if (stamp.process() == process) {
                     peer.answered(stamp.loop(), Math.max(0, loop.nanoTime() - stamp.nanos()), tickNanos);
+                    if (stamp.nanos() - wokeNanos >= 0) {
+                        isUnansweredSinceWaking = false;
+                    }
                 }
                 yield silent.contains(from);
             }

@@ -9,6 +9,7 @@ import io.landfall.replication.health.Symptom;
 import io.landfall.replication.log.SharedLog;
 import io.landfall.replication.loop.Halt;
 import io.landfall.replication.loop.Loop;
+import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ public final class SoloGroups implements Groups {
     static final int SELF = 0;
 
     private static final long CHECK_NANOS = SECONDS.toNanos(1);
+    private static final int PIECE_BYTES = 4 << 20;
 
     private final Loop loop;
     private final SharedLog blocks;
@@ -37,6 +39,10 @@ public final class SoloGroups implements Groups {
     private final StateMachine.Factory machines;
     private final long checkpointBytes;
     private final Map<Integer, SoloMember> members = new TreeMap<>();
+    /// What the replay has read and not yet applied. Its thread and the loop take turns.
+    private final List<SoloLog.Entry> piece = new ArrayList<>();
+
+    private long pieceBytes;
     private long checkpointed;
 
     private SoloGroups(
@@ -54,21 +60,40 @@ public final class SoloGroups implements Groups {
     /// @param checkpointBytes how much the log grows before the state is flushed and the log trimmed
     public static SoloGroups start(
             Loop loop, SharedLog blocks, StateStore store, StateMachine.Factory machines, long checkpointBytes) {
-        List<SoloLog.Entry> entries = new ArrayList<>();
-        if (blocks.replay((_, block) -> entries.add(SoloLog.Entry.read(block))) == SharedLog.Condition.DAMAGED) {
+        SoloGroups groups = new SoloGroups(loop, blocks, store, machines, checkpointBytes);
+        if (blocks.replay((_, block) -> groups.gather(block)) == SharedLog.Condition.DAMAGED) {
             throw damaged("its log is damaged");
         }
-        SoloGroups groups = new SoloGroups(loop, blocks, store, machines, checkpointBytes);
-        loop.execute(() -> groups.resume(entries));
+        loop.execute(groups::resume);
         return groups;
     }
 
-    private void resume(List<SoloLog.Entry> entries) {
-        for (SoloLog.Entry entry : entries) {
+    /// Waits until each piece is saved, so that a log of any length fits the heap.
+    private void gather(ByteBuf block) {
+        pieceBytes += block.readableBytes();
+        piece.add(SoloLog.Entry.read(block));
+        if (pieceBytes >= PIECE_BYTES) {
+            CompletableFuture<Void> saved = new CompletableFuture<>();
+            loop.execute(() -> {
+                applyPiece();
+                var _ = saveAll().thenAccept(saved::complete);
+            });
+            saved.join();
+        }
+    }
+
+    private void applyPiece() {
+        for (SoloLog.Entry entry : piece) {
             if (!members.computeIfAbsent(entry.group(), this::open).replay(entry)) {
                 throw damaged("its state is older than its log");
             }
         }
+        piece.clear();
+        pieceBytes = 0;
+    }
+
+    private void resume() {
+        applyPiece();
         members.values().forEach(SoloMember::beginTerm);
         checkpointed = blocks.start();
         checkpointIfDue();
@@ -88,15 +113,19 @@ public final class SoloGroups implements Groups {
             loop.schedule(CHECK_NANOS, this::checkpointIfDue);
             return;
         }
+        var _ = saveAll()
+                .thenCompose(_ -> store.flush())
+                .whenComplete((_, failure) -> loop.execute(() -> trim(applied, failure == null)));
+    }
+
+    private CompletableFuture<Void> saveAll() {
         List<CompletableFuture<Void>> saves = new ArrayList<>();
         for (SoloMember member : members.values()) {
             CompletableFuture<Void> saved = new CompletableFuture<>();
             saves.add(saved);
             member.save(() -> saved.complete(null));
         }
-        var _ = CompletableFuture.allOf(saves.toArray(CompletableFuture<?>[]::new))
-                .thenCompose(_ -> store.flush())
-                .whenComplete((_, failure) -> loop.execute(() -> trim(applied, failure == null)));
+        return CompletableFuture.allOf(saves.toArray(CompletableFuture<?>[]::new));
     }
 
     private void trim(long applied, boolean isFlushed) {
@@ -201,6 +230,11 @@ public final class SoloGroups implements Groups {
 
     @Override
     public boolean isOutOfTouch() {
+        return false;
+    }
+
+    @Override
+    public boolean mayBeSuperseded() {
         return false;
     }
 

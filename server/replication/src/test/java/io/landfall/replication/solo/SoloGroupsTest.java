@@ -35,6 +35,8 @@ class SoloGroupsTest {
     private final TreeMap<Long, byte[]> disk = new TreeMap<>();
     private final CompletableFuture<Void> flush = new CompletableFuture<>();
     private final List<String> events = new ArrayList<>();
+    private boolean isReplaying;
+    private int appliedDuringReplay;
     private long end;
     private long savedIndex;
     private int savedTerm;
@@ -115,11 +117,28 @@ class SoloGroupsTest {
         assertThatThrownBy(() -> Halt.throwing(_ -> {}, this::start)).hasMessageContaining("older than its log");
     }
 
+    @Test
+    void aLongLogIsAppliedAsItIsRead() {
+        start();
+        for (int entry = 0; entry < 22; entry++) {
+            append("x".repeat(1 << 20));
+        }
+        sync();
+
+        start();
+
+        assertThat(events).hasSize(22);
+        assertThat(appliedDuringReplay).isGreaterThan(16);
+    }
+
     /// Drops all that was not durable, as a power cut does.
     private Groups start() {
         List.of(tasks, timers, unsynced, events).forEach(Collection::clear);
         Loop loop = fake(Loop.class, (name, args) -> {
             var _ = name.equals("execute") ? tasks.add((Runnable) args[0]) : timers.add((Runnable) args[1]);
+            if (isReplaying) {
+                runTasks();
+            }
             return null;
         });
         Groups groups = SoloGroups.start(
@@ -132,7 +151,10 @@ class SoloGroupsTest {
     private Object log(String method, Object[] args) {
         switch (method) {
             case "replay" -> {
+                isReplaying = true;
                 disk.forEach((at, block) -> ((SharedLog.BlockReader) args[0]).read(at, Unpooled.wrappedBuffer(block)));
+                isReplaying = false;
+                appliedDuringReplay = events.size();
                 return SharedLog.Condition.UNCONFIRMED;
             }
             case "append" -> {
