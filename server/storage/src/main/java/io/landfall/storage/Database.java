@@ -4,16 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.landfall.storage.Store.Table;
-import java.io.File;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -29,7 +25,6 @@ import org.rocksdb.CompactionJobInfo;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.KeyMayExist;
 import org.rocksdb.KeyMayExist.KeyMayExistEnum;
-import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
@@ -63,7 +58,7 @@ final class Database implements AutoCloseable {
             new Buffers(ByteBuffer.allocateDirect(BUFFERED_KEY_BYTES), ByteBuffer.allocateDirect(BUFFERED_ROW_BYTES)));
 
     static {
-        loadLibrary();
+        RocksLibrary.load();
     }
 
     private final Path folder;
@@ -302,24 +297,6 @@ final class Database implements AutoCloseable {
         }
         if (tables != null && tables.length > 0 && !Files.exists(folder.resolve("CURRENT"))) {
             throw new RocksDBException(new Status(Status.Code.Corruption, Status.SubCode.None, "CURRENT is missing"));
-        }
-    }
-
-    /// Deletes the unpacked library at once. Left to RocksDB, every killed process would leave 17 MB behind.
-    private static void loadLibrary() {
-        try {
-            File unpacked = Files.createTempDirectory("landfall-rocksdb").toFile();
-            try {
-                NativeLibraryLoader.getInstance().loadLibrary(unpacked.getPath());
-                RocksDB.loadLibrary();
-            } finally {
-                for (File file : Objects.requireNonNull(unpacked.listFiles())) {
-                    file.delete();
-                }
-                unpacked.delete();
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot unpack RocksDB into the temporary folder", e);
         }
     }
 

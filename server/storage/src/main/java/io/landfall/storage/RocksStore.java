@@ -83,6 +83,7 @@ public final class RocksStore implements Store {
     /// @param stop hears, on any thread, of a failure of the open store, and should end the process
     /// @throws StoreFailure if it cannot be opened
     public static RocksStore open(Path folder, Consumer<StoreFailure> stop) {
+        RocksLibrary.load();
         return StoreFailure.outwait(
                 () -> open(folder, stop, RocksOptions.keyFilterBytes(), RocksOptions.WRITE_BUFFERS_BYTES));
     }
@@ -104,6 +105,7 @@ public final class RocksStore implements Store {
     /// Whether the keys of the store in the folder are divided among column families, which came with the last change
     /// to the rows of format 4. False if that cannot be read. Changes nothing.
     public static boolean hasDividedKeys(Path folder) {
+        RocksLibrary.load();
         return Database.familiesIn(folder).contains(ColumnFamilies.nameOfKeys(0));
     }
 

@@ -10,6 +10,8 @@ import io.landfall.client.Landfall;
 import io.landfall.client.Outcome;
 import java.io.File;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -58,6 +60,29 @@ class DevTest {
             dev.finish().succeeded();
             assertThat(temp).isEmptyDirectory();
         }
+    }
+
+    @Test
+    void aStartThatCannotBindLeavesNothingBehind() throws IOException {
+        try (ServerSocket taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            Command.Result dev = Command.run(
+                    Map.of("TMPDIR", temp.toString()), Command.LANDFALL, "dev", "--port=" + taken.getLocalPort());
+
+            assertThat(dev.error()).contains("another --port");
+            assertThat(temp).isEmptyDirectory();
+        }
+    }
+
+    @Test
+    void aTemporaryFolderThatCannotHoldRocksDbIsNamed() {
+        Command.Result dev = Command.run(
+                Map.of("TMPDIR", temp.resolve("absent").toString()),
+                Command.LANDFALL,
+                "dev",
+                "--port=0",
+                "--data=" + temp.resolve("data"));
+
+        assertThat(dev.error()).contains("temporary folder", "absent", "noexec", "java.io.tmpdir");
     }
 
     @Test

@@ -2,15 +2,18 @@ package io.landfall.server.process;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.landfall.replication.loop.Halt;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.ref.Reference;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -22,6 +25,8 @@ import picocli.CommandLine.Option;
 public final class DevCommand implements Callable<Integer> {
     /// The system property of a JVM that records which classes a start needs.
     public static final String RECORDING = "landfall.dev.recording";
+
+    private static final Duration LONGEST_OPENING = Duration.ofSeconds(20);
 
     @Option(names = "--port", paramLabel = "P", description = "Where to listen (${DEFAULT-VALUE}). 0 is any free port.")
     int port = 7400;
@@ -40,6 +45,7 @@ public final class DevCommand implements Callable<Integer> {
     boolean untilEndOfInput;
 
     private volatile int exitCode = 1;
+    private final CountDownLatch madeItsFolders = new CountDownLatch(1);
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -50,8 +56,16 @@ public final class DevCommand implements Callable<Integer> {
         Halt.onUncaughtFailures();
         Path root = data != null ? data : Files.createTempDirectory("landfall-dev-");
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(root)));
-        DevFolder folder = DevFolder.lock(root);
-        String address = new DevNode(folder).start(port, collections);
+        DevFolder folder;
+        DevNode node;
+        try {
+            folder = DevFolder.lock(root);
+            node = new DevNode(folder, madeItsFolders);
+        } catch (IOException | RuntimeException e) {
+            madeItsFolders.countDown();
+            throw e;
+        }
+        String address = node.start(port, collections);
         exitCode = 0;
         System.out.printf(
                 "Landfall serves at %s. It is not replicated: use it only for development and tests.%n%s%n",
@@ -67,6 +81,8 @@ public final class DevCommand implements Callable<Integer> {
 
     /// An ordinary exit would run RocksDB's destructors under its running threads. But only that writes a recording.
     private void stop(Path root) {
+        // A start that is under way would leave RocksDB unpacked, or make the root again.
+        var _ = Uninterruptibles.awaitUninterruptibly(madeItsFolders, LONGEST_OPENING);
         if (data == null) {
             // The node still runs. Once the folder has another name it can add no file, and that is no news.
             Halt.leaveTheEndToCaller();

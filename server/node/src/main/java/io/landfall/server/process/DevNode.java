@@ -41,6 +41,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
 
 /// A cluster of one [Node] on loopback, which forms itself. Only its groups differ from a real node's.
 final class DevNode implements Backend {
@@ -60,8 +61,12 @@ final class DevNode implements Backend {
     /// Done once the collections exist, so that a caller that is early waits, and is not told that they do not.
     private final CompletableFuture<NodeService> ready = new CompletableFuture<>();
 
-    DevNode(DevFolder folder) throws IOException {
+    private final CountDownLatch madeItsFolders;
+
+    /// @param madeItsFolders counted down once its start makes no more folders
+    DevNode(DevFolder folder, CountDownLatch madeItsFolders) throws IOException {
         this.folder = folder;
+        this.madeItsFolders = madeItsFolders;
         cluster = "dev-" + Long.toHexString(folder.id());
     }
 
@@ -97,8 +102,14 @@ final class DevNode implements Backend {
 
     private Node startNode(List<String> collections) {
         long startNanos = System.nanoTime();
-        Store store = RocksStore.open(folder.state(), DevNode::stop);
-        SharedLog log = openLog();
+        Store store;
+        SharedLog log;
+        try {
+            store = RocksStore.open(folder.state(), DevNode::stop);
+            log = openLog();
+        } finally {
+            madeItsFolders.countDown();
+        }
         NettyLoops loops = new NettyLoops(1, Duration.ZERO);
         NodeInfo self = NodeInfo.newBuilder()
                 .setApi(address.join())
