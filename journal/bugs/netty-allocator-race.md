@@ -6,13 +6,4 @@
 - **Cost:** Armeria 1.35 was built with 4.2.7, so this pairing rests on our own tests of the API, TLS and the peer network. Speed was not measured.
 - **Test:** none here. Netty's own holds threads inside its allocator.
 
-## The other libraries' later fixes
-
-These were picked by the subjects of their commits, and only the first was read in full.
-
-| Library | Fix | Why it cannot touch data |
-| --- | --- | --- |
-| Armeria | `3da7d5378d`: HTTP/2 data for a closed request leaks flow-control window | At worst a connection stalls |
-| Armeria | `3d0df977f4`: a cancellation can close its connection | Calls are safe to send again |
-| grpc-java | `b59fb880bf`, `b73115867a`, `b3ae8010c9`: a stall, a leak, and unknown codes in GOAWAY | None alters a message |
-| RocksDB | `7510773057`: a flush ends early | [Guarded against](flush-returned-early.md) |
+[The other libraries' later fixes](../later-library-fixes.md) have a page of their own.
