@@ -1,5 +1,6 @@
 package io.landfall.cli;
 
+import io.landfall.local.Mishaps;
 import io.landfall.bench.Freight;
 import io.landfall.cli.demo.DemoServer;
 import io.landfall.cli.demo.Narrator;
@@ -56,11 +57,13 @@ final class DemoCommand implements Callable<Integer> {
         // Every way out passes here: Ctrl-C, a failure, and the end of --seconds.
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             stopping = true;
+            Mishaps.of(cluster).forEach(mishap -> System.err.println("landfall: " + mishap));
             cluster.destroy();
             System.out.println("\nStopped the nodes and deleted their data.");
         }));
         try {
             run(cluster);
+            return Mishaps.of(cluster).isEmpty() ? 0 : 1;
         } catch (RuntimeException e) {
             if (!stopping) {
                 throw e;

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,11 +49,13 @@ final class Command implements AutoCloseable {
     }
 
     private final Process process;
+    private final boolean isDev;
     private final Path out;
     private final Path err;
     private @Nullable String transcriptAtClose;
 
     Command(Map<String, String> environment, List<String> command) {
+        isDev = Collections.indexOfSubList(command, List.of(LANDFALL, "dev")) >= 0;
         try {
             out = Files.createTempFile("landfall-", ".out");
             err = Files.createTempFile("landfall-", ".err");
@@ -149,6 +152,9 @@ final class Command implements AutoCloseable {
     @Override
     public void close() {
         transcriptAtClose = transcript();
+        if (isDev) {
+            NodeLogs.judgeDev(transcriptAtClose.lines().toList());
+        }
         process.destroy();
         process.onExit().completeOnTimeout(process, 1, MINUTES).join();
         process.destroyForcibly();

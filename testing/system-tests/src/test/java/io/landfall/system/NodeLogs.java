@@ -43,6 +43,14 @@ public final class NodeLogs implements TestWatcher, AfterAllCallback {
         cluster.destroy();
     }
 
+    /// For the output of a `landfall dev`, which has no log.
+    static void judgeDev(List<String> lines) {
+        lines.stream()
+                .filter(BUG.asPredicate().or(line -> Mishaps.tellsOfOne(line, false)))
+                .forEach(bugs::add);
+        add("dev.log", lines);
+    }
+
     /// To be shown, and not judged.
     static void add(String name, List<String> lines) {
         logs.add(new Log(logs.size() + "-" + name, lines));

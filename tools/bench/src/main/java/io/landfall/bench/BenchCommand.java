@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
-/// `landfall bench`. It exits with 1 if any answer was wrong, or could not be checked.
+/// `landfall bench`. It exits with 1 if any answer was wrong or could not be checked, or if a node found damage.
 @Command(
         name = "bench",
         sortOptions = false,

@@ -60,7 +60,8 @@ record BenchReport(
         @Nullable List<Double> p99MsBySixth,
         List<String> problems,
         List<String> notChecked,
-        List<String> errors) {
+        List<String> errors,
+        List<String> mishaps) {
 
     static final JsonMapper JSON = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -78,7 +79,8 @@ record BenchReport(
             long replicasCompared,
             Rivals.@Nullable Summary rivals,
             @Nullable Sale sale,
-            @Nullable List<Tally.Second> timeline) {}
+            @Nullable List<Tally.Second> timeline,
+            List<String> mishaps) {}
 
     static BenchReport of(String workload, Tally tally, Usage usage, Extras extras, Audit audit, Problems errors) {
         Waits.Summary all = tally.all.summary();
@@ -125,7 +127,8 @@ record BenchReport(
                 extras.timeline == null ? null : tally.p99MsBySixth(),
                 audit.problems().examples(),
                 audit.unchecked().examples(),
-                errors.examples());
+                errors.examples(),
+                extras.mishaps);
     }
 
     static double rounded(double value) {
@@ -234,14 +237,15 @@ record BenchReport(
         errors.forEach(error -> out.println("failed: " + error));
         problems.forEach(problem -> out.println("WRONG: " + problem));
         notChecked.forEach(problem -> out.println("NOT CHECKED: " + problem));
+        mishaps.forEach(mishap -> out.println("MISHAP: " + mishap));
         out.println(
-                passed()
+                wrong == 0 && unchecked == 0
                         ? "Every answer agrees with the stored data."
                         : "Wrong answers: " + wrong + ". Could not be checked: " + unchecked + ".");
     }
 
     boolean passed() {
-        return wrong == 0 && unchecked == 0;
+        return wrong == 0 && unchecked == 0 && mishaps.isEmpty();
     }
 
     /// The JSON has them all. Of a large cluster's, those that lost most to their hosts matter.

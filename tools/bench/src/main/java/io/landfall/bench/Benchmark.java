@@ -125,11 +125,12 @@ final class Benchmark {
         Breakdown hops = tracer == null ? null : tracer.finish();
         long checkBegan = tally.now();
         AtomicLong replicas = new AtomicLong(check(audit, tally));
+        Problems mishaps = start.mishapsUntil(nodes.meters());
         Usage usage = merge(
                 Usage.between(warm.getNow(start), end),
                 tally,
                 replicas,
-                List.of(audit.problems(), audit.unchecked(), driver.errors));
+                List.of(audit.problems(), audit.unchecked(), driver.errors, mishaps));
         var extras = new BenchReport.Extras(
                 plan.drawn,
                 hops,
@@ -138,7 +139,8 @@ final class Benchmark {
                 replicas.get(),
                 rivals == null ? null : rivals.summary(),
                 sale(audit, tally),
-                plan.timeline ? tally.timeline() : null);
+                plan.timeline ? tally.timeline() : null,
+                mishaps.examples());
         return BenchReport.of(workload.name(), tally, usage, extras, audit, driver.errors);
     }
 

@@ -193,6 +193,7 @@ public final class DataFolder implements AutoCloseable {
         // Without its lock the folder has been emptied or unmounted, and must not pass for this node's.
         if (files.exists(root.resolve("lock")) && !(files.exists(file) && readsIntact(file))) {
             LOG.warn("{} is damaged or missing, and is written again. Check the disk.", file);
+            MishapCount.increment();
             replaceIdentity(identity);
         }
     }

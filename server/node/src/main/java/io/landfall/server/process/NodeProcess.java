@@ -252,6 +252,7 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
 
     @Override
     public List<Integer> salvage(Path damaged, Store into) throws IOException {
+        MishapCount.increment();
         SetAsideStates.markAsOwn(damaged);
         return Salvage.copy(damaged, into);
     }
@@ -266,6 +267,7 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
                 startNanos);
         FileSharedLog opened = FileSharedLog.open(
                 log, identity.cluster(), identity.node(), keptBytes, new CopyWait(log, handshakes(), offers));
+        opened.onDamage(MishapCount::increment);
         var _ = node.thenRun(
                 () -> Thread.ofPlatform().name("scrub").daemon().start(new FolderScrubber(folder, identity, opened)));
         return diskFaults.applyTo(opened);
@@ -435,6 +437,7 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
                 .setCertificateExpires(
                         keys == null ? 0 : keys.current().expires().getEpochSecond())
                 .putAllCounters(network.counters())
+                .putCounters("mishaps", MishapCount.get())
                 .putCounters("paced_writes", packets.writes())
                 .putCounters("paced_gap_micros", packets.gapsNanos() / 1_000)
                 .build());

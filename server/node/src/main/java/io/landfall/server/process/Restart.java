@@ -49,6 +49,7 @@ final class Restart {
                     .formatted(reason, inARow));
         }
         System.err.println("landfall: this node is restarting: " + reason);
+        MishapCount.increment();
         try {
             exec(Path.of("/proc/self/exe").toRealPath(), arguments(inARow + 1));
             return "this system would not restart it";
@@ -62,9 +63,14 @@ final class Restart {
         String line = Files.readString(Path.of("/proc/self/cmdline"), ISO_8859_1);
         List<String> arguments = new ArrayList<>(List.of(line.split("\0", -1)));
         arguments.removeLast(); // Each ends with a NUL.
-        arguments.removeIf(argument -> argument.startsWith("-D" + COUNT + "="));
-        arguments.add(1, "-D" + COUNT + "=" + restarts);
+        setProperty(arguments, COUNT, restarts);
+        setProperty(arguments, MishapCount.PROPERTY, MishapCount.get());
         return arguments;
+    }
+
+    private static void setProperty(List<String> arguments, String name, long value) {
+        arguments.removeIf(argument -> argument.startsWith("-D" + name + "="));
+        arguments.add(1, "-D" + name + "=" + value);
     }
 
     private static void exec(Path program, List<String> arguments) throws Throwable {
