@@ -13,7 +13,8 @@ No later Java build was to be had. Every entry under "Bug Fixes" from 11.9 to th
 | A hang or corrupt memory once the manifest's sanity checks have failed | Takes a store that is damaged already. No guard |
 | Atomic flush while a family is dropped | None is ever dropped |
 | Two losses with `min_tombstones_for_range_conversion` | Not set |
-| Blob garbage collection, direct blob writes, `reuse_manifest_on_open`, `async_io` | Not set |
+| Blob garbage collection reports a wrong path | `SpaceReclaimer` uses it. On a local disk it only miscounts space |
+| Direct blob writes, `reuse_manifest_on_open`, `async_io` | Not set |
 | Ingestion, clipping, secondaries, remote compaction, checkpoints, custom indexes, `MultiGet`, `MultiScan` | Not used |
 
 The first is not among those entries, so they cannot be taken for complete.
