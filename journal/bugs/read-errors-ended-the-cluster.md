@@ -9,5 +9,5 @@
   - `export` reads a state in `set-aside/` for any group that the present one lacks.
 - **Not chosen:** putting the whole folder back once it reads. The groups that were intact have gone on meanwhile, and would get three old disks.
 - **Cost:** a node none of whose tables can ever be read now waits until someone empties it, or until it is replaced. A waiting member keeps its entries since the last checkpoint on the heap.
-- **Not covered:** a node's own copy of the catalog is not read again. It gets that from the directory, so nodes that have all lost theirs must still reach each other at the founders' addresses. Failing that, `export` reads them.
+- **A wrong guess:** a node's own copy of the catalog is not read again, so it seemed that nodes which had all left their founders' addresses could not find each other. Five real nodes were moved, and lost every group and their catalogs to read errors. They served again once those ended: a member of the directory shares its events with its own node, also without a leader.
 - **Test:** `ReadErrorsTest`.

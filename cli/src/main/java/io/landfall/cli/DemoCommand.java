@@ -1,6 +1,5 @@
 package io.landfall.cli;
 
-import io.landfall.local.Mishaps;
 import io.landfall.bench.Freight;
 import io.landfall.cli.demo.DemoServer;
 import io.landfall.cli.demo.Narrator;
@@ -10,6 +9,7 @@ import io.landfall.client.Landfall;
 import io.landfall.local.FreePorts;
 import io.landfall.local.LocalCluster;
 import io.landfall.local.LocalSettings;
+import io.landfall.local.Mishaps;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;

@@ -11,7 +11,6 @@ import io.landfall.api.NodeInfo;
 import io.landfall.api.NodeStatus;
 import io.landfall.core.directory.FoundingRule;
 import io.landfall.replication.log.FileSharedLog;
-import io.landfall.replication.log.SharedLog;
 import io.landfall.replication.loop.Halt;
 import io.landfall.replication.loop.NettyLoops;
 import io.landfall.replication.solo.NoPeers;
@@ -103,7 +102,7 @@ final class DevNode implements Backend {
     private Node startNode(List<String> collections) {
         long startNanos = System.nanoTime();
         Store store;
-        SharedLog log;
+        FileSharedLog log;
         try {
             store = RocksStore.open(folder.state(), DevNode::stop);
             log = openLog();
@@ -129,6 +128,9 @@ final class DevNode implements Backend {
                 0);
         Node node = Node.start(
                 new NodeIdentity(cluster, 0, List.of(self), 1, FoundingRule.ZONES_FIRST), platform, settings, budget);
+        log.onDamage(() -> {
+            throw Halt.because("the log in " + folder.root() + " was moved, replaced or deleted while it ran", null);
+        });
         // Answered only once this node's copy of the catalog is up to date, and also while a restore is unfinished.
         var _ = node.backup(
                         Requester.NODE,
@@ -145,7 +147,7 @@ final class DevNode implements Backend {
         return node;
     }
 
-    private SharedLog openLog() {
+    private FileSharedLog openLog() {
         try {
             return FileSharedLog.openAlone(folder.log(), settings.raft().keptLogBytes());
         } catch (IOException e) {
