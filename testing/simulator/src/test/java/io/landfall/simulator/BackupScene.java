@@ -96,13 +96,18 @@ final class BackupScene implements AutoCloseable {
         return call("lookup { id: '%s' }".formatted(id)).getOutcome();
     }
 
-    /// Has a rival take the last unit of `capacity` while this ID's COMMIT to it is lost.
     void strand(String id) {
+        strand(id, "rival", "capacity");
+    }
+
+    /// Has a rival take the last unit of `capacity` while this ID's COMMIT to it is lost.
+    void strand(String id, String rival, String capacity) {
         access.create("invoices");
-        access.create("capacity");
-        setFaults("stalls { step: COMMIT collection: 'capacity' }");
-        String take = addTo("capacity", "max: 1");
-        for (String fields : List.of("id: '" + id + "' " + addTo("invoices", "") + take, "id: 'rival' " + take)) {
+        access.create(capacity);
+        setFaults("stalls { step: COMMIT collection: '" + capacity + "' }");
+        String take = addTo(capacity, "max: 1");
+        for (String fields :
+                List.of("id: '" + id + "' " + addTo("invoices", "") + take, "id: '" + rival + "' " + take)) {
             Call call =
                     Scene.parse("submit { hold { seconds: 1 } timeout { seconds: 20 } " + fields + " }", Call.class);
             Host host = cluster.host(0);

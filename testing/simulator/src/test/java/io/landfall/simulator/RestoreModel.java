@@ -1,0 +1,192 @@
+package io.landfall.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.grpc.Status;
+import io.landfall.api.Answer;
+import io.landfall.api.BackupCollection;
+import io.landfall.api.Entry;
+import io.landfall.api.Outcome;
+import io.landfall.api.Reason;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/// What a cluster must say of each attempt and key, by the manual. Its time counts the things that have happened.
+///
+/// Each attempt adds 1 to its collection's `n`. One that reserves also takes 1 from `free` until its key under `hold/`
+/// expires.
+final class RestoreModel {
+    /// @param holdsForGood whether it puts a key that outlasts the test
+    record Attempt(String id, String collection, boolean holdsForGood) {
+        String name() {
+            return nameOf(id);
+        }
+    }
+
+    private record Verdict(Attempt attempt, Outcome.Kind kind, Reason reason, int time) {
+        boolean landed() {
+            return kind != Outcome.Kind.LOST;
+        }
+
+        Verdict lostFor(Reason why) {
+            return new Verdict(attempt, Outcome.Kind.LOST, why, time);
+        }
+    }
+
+    private final Map<String, Verdict> verdicts = new LinkedHashMap<>();
+    private final Map<String, Integer> acknowledgedAt = new HashMap<>();
+    private int now;
+
+    /// Whether outcomes have ever had a retention.
+    boolean namesExpire;
+
+    static String nameOf(String id) {
+        return id.replaceFirst("~[0-9]+$", "");
+    }
+
+    int now() {
+        return now;
+    }
+
+    List<Attempt> attempts() {
+        return verdicts.values().stream().map(Verdict::attempt).toList();
+    }
+
+    List<Attempt> undone() {
+        return verdicts.values().stream()
+                .filter(each -> each.reason == Reason.UNDONE)
+                .map(Verdict::attempt)
+                .toList();
+    }
+
+    List<String> partials() {
+        return verdicts.values().stream()
+                .filter(each -> each.kind == Outcome.Kind.PARTIAL)
+                .map(each -> each.attempt.id)
+                .toList();
+    }
+
+    boolean knows(String id) {
+        return verdicts.containsKey(id);
+    }
+
+    /// Why a new attempt of that name may be lost. If there is no reason, it must land.
+    Set<Reason> obstaclesTo(String name) {
+        List<Verdict> own = verdicts.values().stream()
+                .filter(each -> each.attempt.name().equals(name))
+                .toList();
+        if (own.stream().anyMatch(Verdict::landed)) {
+            return Set.of(Reason.OTHER_ATTEMPT);
+        } else if (own.stream().anyMatch(each -> each.reason == Reason.DECLINED)) {
+            return Set.of(Reason.DECLINED);
+        }
+        return name.endsWith("~repair") && isClosed(name.replace("~repair", ""))
+                ? Set.of(Reason.PARTIAL_CLOSED)
+                : Set.of();
+    }
+
+    boolean isClosed(String partial) {
+        return acknowledgedAt.containsKey(partial)
+                || landed().anyMatch(each -> each.name().equals(partial + "~repair"));
+    }
+
+    void record(Attempt attempt, Outcome told) {
+        verdicts.put(attempt.id, new Verdict(attempt, told.getOutcome(), told.getReason(), ++now));
+        assertThat(landed().map(Attempt::name)).doesNotHaveDuplicates();
+    }
+
+    void acknowledge(String partial) {
+        acknowledgedAt.put(partial, ++now);
+    }
+
+    boolean hasExpired(String id, Answer answer) {
+        boolean isRefused = answer.getFailure().getCode() == Status.Code.OUT_OF_RANGE.value();
+        assertThat(!isRefused || (namesExpire && id.contains("-7000-8000-")))
+                .as("%s may have expired", id)
+                .isTrue();
+        return isRefused;
+    }
+
+    /// Goes back to a cut. A killed backup may have copied anything after `backedUp`, so there the cluster decides.
+    void restore(int cut, int backedUp, BackupScene restored, List<String> listed) {
+        acknowledgedAt.values().removeIf(time -> time > cut);
+        List<Verdict> later =
+                verdicts.values().stream().filter(each -> each.time > cut).toList();
+        assertThat(listed.stream().filter(id -> !id.startsWith("expiry-")))
+                .doesNotHaveDuplicates()
+                .isSubsetOf(later.stream()
+                        .filter(Verdict::landed)
+                        .map(each -> each.attempt.id)
+                        .toList());
+        for (Verdict verdict : later) {
+            String id = verdict.attempt.id;
+            Answer answer = restored.call("lookup { id: '%s' }".formatted(id));
+            if (hasExpired(id, answer) || (verdict.time > backedUp && isUnknown(verdict, answer))) {
+                verdicts.remove(id);
+            } else if (verdict.landed()) {
+                assertThat(listed).contains(id);
+                verdicts.put(id, verdict.lostFor(Reason.UNDONE));
+            }
+        }
+        verdicts.replaceAll((_, each) -> each.reason == Reason.PARTIAL_CLOSED
+                        && !isClosed(each.attempt.name().replace("~repair", ""))
+                ? each.lostFor(Reason.INTERRUPTED)
+                : each);
+    }
+
+    /// An unknown attempt of a declined name is called declined.
+    private static boolean isUnknown(Verdict verdict, Answer answer) {
+        return !answer.hasOutcome()
+                || (answer.getOutcome().getReason() == Reason.DECLINED && verdict.reason != Reason.DECLINED);
+    }
+
+    void check(BackupScene scene) {
+        verdicts.forEach((id, verdict) -> {
+            Answer answer = scene.call("lookup { id: '%s' }".formatted(id));
+            if (!hasExpired(id, answer)) {
+                assertThat(answer.getOutcome())
+                        .as("%s is %s", verdict, answer)
+                        .returns(verdict.kind, Outcome::getOutcome)
+                        .returns(verdict.reason, Outcome::getReason);
+            }
+        });
+        assertThat(scene.call("partials {}").getPartials().getPartialsList())
+                .map(Outcome::getId)
+                .containsExactlyInAnyOrderElementsOf(
+                        partials().stream().filter(id -> !isClosed(id)).toList());
+        for (BackupCollection collection : scene.access.describe().getCollectionsList()) {
+            checkKeys(scene, collection.getName());
+        }
+        landed().map(Attempt::collection)
+                .distinct()
+                .forEach(each -> assertThat(scene.counter(each)).isPositive());
+    }
+
+    /// Call once every short hold has had its time.
+    private void checkKeys(BackupScene scene, String collection) {
+        Map<String, Long> expected = new HashMap<>();
+        landed().filter(each -> each.collection.equals(collection)).forEach(each -> {
+            expected.merge("n", 1L, Long::sum);
+            if (each.holdsForGood) {
+                expected.merge("free", -1L, Long::sum);
+                expected.put("hold/" + each.id, 1L);
+            }
+        });
+        Map<String, Long> found = new HashMap<>();
+        for (Entry entry : scene.call("scan { collection: '%s' }".formatted(collection))
+                .getScan()
+                .getEntriesList()) {
+            found.put(entry.getKey(), entry.getInt());
+        }
+        found.remove("free", 0L);
+        assertThat(found).as(collection).isEqualTo(expected);
+    }
+
+    private Stream<Attempt> landed() {
+        return verdicts.values().stream().filter(Verdict::landed).map(Verdict::attempt);
+    }
+}

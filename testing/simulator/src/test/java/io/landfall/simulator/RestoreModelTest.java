@@ -1,0 +1,162 @@
+package io.landfall.simulator;
+
+import static io.landfall.simulator.BackupSimulationTest.SILENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Throwables;
+import io.landfall.api.BackupRequest;
+import io.landfall.backup.Backup;
+import io.landfall.backup.BackupException;
+import io.landfall.backup.BackupFolder;
+import io.landfall.backup.Target;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// Draws features together: [RandomCalls] run between and during backups, of which some are full and some are killed.
+/// Any cut is then restored, through kills, and the same happens to the restored cluster. A [RestoreModel] judges each.
+class RestoreModelTest {
+    private static final long FIRST_SEED = Long.getLong("backup.firstSeed", 0);
+    private static final int SEEDS = Integer.getInteger("backup.seeds", 24);
+    private static final int RESTORES = 2;
+    private static final int MOVES = 50;
+
+    private final Map<String, Long> counts = new ConcurrentSkipListMap<>();
+
+    @Test
+    void everyRestoredClusterAgreesWithTheModel(@TempDir Path folders) {
+        Map<Long, String> failures = new ConcurrentSkipListMap<>();
+        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().forEach(seed -> {
+            try {
+                play(seed, folders.resolve("seed" + seed));
+            } catch (IOException | RuntimeException | AssertionError e) {
+                failures.put(seed, Throwables.getStackTraceAsString(e));
+            }
+        });
+
+        System.out.println(counts);
+        assertThat(failures).isEmpty();
+        assertThat(counts).containsKeys("backup_killed", "restore_killed", "undone", "undone_repair", "undone_lapse");
+    }
+
+    private void play(long seed, Path folders) throws IOException {
+        RestoreModel model = new RestoreModel();
+        BackupScene scene = new BackupScene(seed);
+        for (int restore = 0; restore < RESTORES; restore++) {
+            try (BackupScene old = scene) {
+                Lifetime lifetime = new Lifetime(old, model, folders.resolve("cluster" + restore));
+                lifetime.live();
+                scene = new BackupScene(old.world.random().nextLong());
+                lifetime.restoreInto(scene);
+            }
+        }
+        try (BackupScene last = scene) {
+            RandomCalls calls = new RandomCalls(last, model);
+            for (int move = 0; move < MOVES / 2; move++) {
+                calls.makeOne();
+            }
+            check(last, model);
+        }
+    }
+
+    private static void check(BackupScene scene, RestoreModel model) {
+        scene.pass(RandomCalls.LONGEST_SHORT_HOLD_SECONDS + 10);
+        model.check(scene);
+    }
+
+    private static Consumer<BackupRequest.Builder> killAfter(int steps) {
+        AtomicInteger left = new AtomicInteger(steps);
+        return _ -> {
+            if (left.getAndDecrement() <= 0) {
+                throw new SimulatedAccess.Killed();
+            }
+        };
+    }
+
+    private void count(String name) {
+        counts.merge(name, 1L, Long::sum);
+    }
+
+    /// @param time the model's
+    private record Point(long cut, int time) {}
+
+    /// One cluster, and its folder of backups.
+    private final class Lifetime {
+        private final BackupScene scene;
+        private final RestoreModel model;
+        private final Path folder;
+        private final RandomCalls calls;
+        private final List<Point> points = new ArrayList<>();
+
+        Lifetime(BackupScene scene, RestoreModel model, Path folder) {
+            this.scene = scene;
+            this.model = model;
+            this.folder = folder;
+            calls = new RandomCalls(scene, model);
+        }
+
+        void live() throws IOException {
+            for (int move = 0; move < MOVES || points.isEmpty(); move++) {
+                calls.makeOne();
+                if (scene.world.chance(0.15)) {
+                    backUp();
+                }
+            }
+        }
+
+        private void backUp() throws IOException {
+            SimulatedAccess access = scene.newAccess();
+            AtomicBoolean isCut = new AtomicBoolean();
+            int steps = scene.world.chance(0.5) ? scene.world.random().nextInt(40) : Integer.MAX_VALUE;
+            // Calls end with the cut, so that the model knows what is in it.
+            access.beforeStep = killAfter(steps).andThen(step -> {
+                isCut.compareAndSet(false, step.hasTakeCut());
+                if (!isCut.get() && scene.world.chance(0.15)) {
+                    calls.makeOne();
+                }
+            });
+            try {
+                long cut = Backup.run(access, new BackupFolder(folder, 1), scene.world.chance(0.4), SILENT, _ -> false)
+                        .last()
+                        .cut();
+                points.add(new Point(cut, model.now()));
+            } catch (SimulatedAccess.Killed | BackupException.FellBehind _) {
+                count("backup_killed");
+            }
+        }
+
+        void restoreInto(BackupScene next) {
+            Point point = next.world.pick(points);
+            List<String> undone = restoreThroughKills(next, point);
+            undone.forEach(id -> count(
+                    id.contains("~repair") ? "undone_repair" : id.startsWith("expiry-") ? "undone_lapse" : "undone"));
+            model.restore(point.time, points.getLast().time, next, undone);
+            check(next, model);
+        }
+
+        private List<String> restoreThroughKills(BackupScene next, Point point) {
+            for (int most = 40; ; most *= 2) {
+                SimulatedAccess access = next.newAccess();
+                access.beforeStep = killAfter(next.world.random().nextInt(most));
+                try {
+                    return BackupScene.restore(access, folder, new Target.AtCut(point.cut));
+                } catch (SimulatedAccess.Killed _) {
+                    count("restore_killed");
+                    Host victim = next.world.pick(next.cluster.running());
+                    victim.machine.losePower();
+                    victim.start();
+                    next.pass(5);
+                }
+            }
+        }
+    }
+}
