@@ -10,7 +10,6 @@ import io.landfall.api.AdminGrpc.AdminBlockingStub;
 import io.landfall.api.BackupRequest;
 import io.landfall.api.BackupResponse;
 import io.landfall.api.NodeInfo;
-import io.landfall.api.PreferLeadersRequest;
 import io.landfall.api.Retention;
 import io.landfall.api.RevokeRequest;
 import io.landfall.backup.BackupException;
@@ -137,13 +136,6 @@ final class RemoteCluster implements ClusterAccess, AutoCloseable {
     public void revoke(String tokenId) {
         var _ = call((address, millis) -> admin(address, millis)
                 .revoke(RevokeRequest.newBuilder().setTokenId(tokenId).build()));
-    }
-
-    @Override
-    public void preferZones(List<String> zones) {
-        var _ = call((address, millis) -> admin(address, millis)
-                .preferLeaders(
-                        PreferLeadersRequest.newBuilder().addAllZones(zones).build()));
     }
 
     @Override

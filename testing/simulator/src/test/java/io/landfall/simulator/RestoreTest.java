@@ -4,6 +4,7 @@ import static io.landfall.simulator.BackupSimulationTest.SILENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.landfall.api.Answer;
 import io.landfall.api.BackupCatalog;
@@ -183,6 +184,23 @@ class RestoreTest {
         assertThat(settings.getAllFields().keySet())
                 .as("this test sets everything")
                 .containsAll(BackupCatalog.getDescriptor().getFields());
+    }
+
+    @Test
+    void soDoThoseOfAnOlderBackupAndALateCopyOfThemIsRefused() throws IOException {
+        old.retain("outcomes { seconds: 7776000 } changes { seconds: 2592000 } feed { seconds: 604800 }");
+        old.access.preferZones(List.of("z1"));
+        ByteString settings = old.access.describe().getSettings();
+        old.access.afterStep = answer -> answer.toBuilder()
+                .setCatalog(answer.getCatalog().toBuilder().clearSettings())
+                .build();
+        old.backUp(folder);
+
+        restored.restore(folder, new Target.Latest());
+
+        assertThat(restored.access.describe().getSettings()).isEqualTo(settings);
+        assertThatThrownBy(() -> restored.access.step(BackupRequest.newBuilder().setSettings(settings)))
+                .hasMessageContaining("not being restored");
     }
 
     @Test

@@ -86,8 +86,7 @@ final class SimulatedAccess implements ClusterAccess {
         var _ = ask(node -> node.revoke(tokenId));
     }
 
-    @Override
-    public void preferZones(List<String> zones) {
+    void preferZones(List<String> zones) {
         var _ = ask(node -> node.preferLeaders(
                 PreferLeadersRequest.newBuilder().addAllZones(zones).build()));
     }

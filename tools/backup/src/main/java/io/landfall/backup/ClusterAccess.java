@@ -5,7 +5,6 @@ import io.landfall.api.BackupRequest;
 import io.landfall.api.BackupResponse;
 import io.landfall.api.Retention;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -28,8 +27,6 @@ public interface ClusterAccess {
     void retain(Retention retention);
 
     void revoke(String tokenId);
-
-    void preferZones(List<String> zones);
 
     /// Runs the calls that may overlap.
     Executor executor();

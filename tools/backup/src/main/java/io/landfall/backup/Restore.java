@@ -12,7 +12,6 @@ import io.landfall.core.model.TransactionOutcome;
 import io.landfall.core.runtime.SizeLimits;
 import io.landfall.core.wire.Encoder;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -229,26 +228,13 @@ public final class Restore {
         var _ = cluster.step(request().setOpenAtRevision(contents.catalog().getRevisionFloor() + jump));
     }
 
-    private void restoreSettings(BackupCatalog settings) {
+    private void restoreSettings(BackupCatalog old) {
+        List<String> zones = cluster.step(request().setDescribe(true)).getZonesList();
+        var _ = cluster.step(request().setSettings(RestoredSettings.of(old, zones, reporter)));
+        // Setting it again dates it by this cluster's clocks, which the shards need before they prune.
         cluster.retain(Retention.newBuilder()
-                .setOutcomes(Backup.duration(settings.getOutcomesMillis()))
-                .setChanges(Backup.duration(settings.getChangesMillis()))
-                .setFeed(Backup.duration(settings.getFeedMillis()))
+                .setOutcomes(Backup.duration(old.getOutcomesMillis()))
                 .build());
-        List<String> zones =
-                cluster.step(BackupRequest.newBuilder().setDescribe(true)).getZonesList();
-        List<String> preferred = new ArrayList<>();
-        for (String zone : settings.getPreferredZonesList()) {
-            if (zones.contains(zone)) {
-                preferred.add(zone);
-            } else {
-                reporter.say("The old cluster preferred its leaders in zone '" + zone
-                        + "', which this one lacks (see `landfall leaders`).");
-            }
-        }
-        if (!preferred.isEmpty()) {
-            cluster.preferZones(preferred);
-        }
     }
 
     private void finishShard(int shard) {

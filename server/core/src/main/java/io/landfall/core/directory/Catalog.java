@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -73,6 +74,27 @@ public final class Catalog {
                 case 16 -> new PreferredZones(in.list(Decoder::text));
                 default -> throw new Decoder.Malformed("unknown kind of event");
             };
+        }
+    }
+
+    /// What the operator has set for the whole cluster. A backup keeps the latest of each kind, whatever that is.
+    public sealed interface Setting extends Event {
+        /// Without what only this cluster can vouch for.
+        default Setting portable() {
+            return this;
+        }
+
+        static List<Setting> readAll(Decoder in) {
+            return in.list(each -> {
+                if (Event.read(each) instanceof Setting setting) {
+                    return setting;
+                }
+                throw new Decoder.Malformed("that event is no setting");
+            });
+        }
+
+        static Encoder writeAll(List<Setting> settings, Encoder out) {
+            return out.list(settings, Event::write);
         }
     }
 
@@ -219,7 +241,13 @@ public final class Catalog {
     /// The token with this ID is refused from now on.
     public record Revocation(String tokenId) implements Event {}
 
-    public record Retained(Retention retention) implements Event {}
+    public record Retained(Retention retention) implements Setting {
+        @Override
+        public Setting portable() {
+            return new Retained(
+                    new Retention(retention.outcomesMillis(), retention.changesMillis(), 0, retention.feedMillis()));
+        }
+    }
 
     /// A restore has shut applications out of the cluster, or has finished and let them in.
     ///
@@ -236,7 +264,7 @@ public final class Catalog {
     }
 
     /// Leaders are to live in these zones, or anywhere if there are none. See [LeaderPlacer].
-    public record PreferredZones(List<String> zones) implements Event {}
+    public record PreferredZones(List<String> zones) implements Setting {}
 
     /// The operator has said whether this node is to leave. Its state is in a [Node] event.
     ///
@@ -275,6 +303,7 @@ public final class Catalog {
     private final List<Group> groups;
     private final CollectionNames collections;
     private final Set<String> revokedTokens = new HashSet<>();
+    private final Map<Class<?>, Setting> settings = new LinkedHashMap<>();
     private final Map<Integer, Long> runs = new HashMap<>();
     private final Map<Integer, Ordered> drainOrders = new HashMap<>();
     private final Set<Replaced> replacements = new HashSet<>();
@@ -324,6 +353,7 @@ public final class Catalog {
                 new CollectionNames(collections));
         next.revokedTokens.addAll(revokedTokens);
         next.runs.putAll(runs);
+        next.settings.putAll(settings);
         next.retention = retention;
         next.retentionVersion = retentionVersion;
         next.restore = restore;
@@ -338,6 +368,9 @@ public final class Catalog {
         int made = version;
         for (Event event : events) {
             made++;
+            if (event instanceof Setting setting) {
+                next.settings.put(setting.getClass(), setting);
+            }
             switch (event) {
                 case Run run -> next.runs.put(run.node, run.run);
                 case Retained retained -> {
@@ -505,6 +538,10 @@ public final class Catalog {
 
     public PendingMoves moves() {
         return moves;
+    }
+
+    public List<Setting> portableSettings() {
+        return settings.values().stream().map(Setting::portable).toList();
     }
 
     public Retention retention() {

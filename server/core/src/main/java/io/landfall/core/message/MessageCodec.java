@@ -96,6 +96,10 @@ public final class MessageCodec {
                     112,
                     ToDirectory.RecordRestore.class,
                     in -> new ToDirectory.RecordRestore(Catalog.Restore.readFields(in))),
+            new Kind(
+                    119,
+                    ToDirectory.RestoreSettings.class,
+                    in -> new ToDirectory.RestoreSettings(Catalog.Setting.readAll(in))),
             new Kind(47, ToGateway.Cancel.class, _ -> new ToGateway.Cancel()),
             new Kind(48, ToGateway.Saturated.class, ToGateway.Saturated::read),
             new Kind(49, ToLedger.Blocked.class, ToLedger.Blocked::read),

@@ -3,6 +3,7 @@ package io.landfall.server.calls;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
 import io.landfall.api.BackupCatalog;
@@ -24,6 +25,7 @@ import io.landfall.core.model.RestoreProgress;
 import io.landfall.core.model.Retention;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
 import io.landfall.server.budget.Requester;
 import io.landfall.server.catalog.CatalogCache;
 import io.landfall.server.common.ApiException;
@@ -83,6 +85,7 @@ public final class BackupCalls {
             case NUMBER_COLLECTION ->
                 new ToDirectory.CreateForRestore(NameRules.collectionName(request.getNumberCollection()));
             case SHUT -> new ToDirectory.RecordRestore(new Catalog.Restore(false, 0));
+            case SETTINGS -> settings(request.getSettings());
             case RECORD_BIRTH -> new ToDirectory.RecordBirth(request.getGroup());
             case OPEN_AT_REVISION ->
                 new ToDirectory.RecordRestore(new Catalog.Restore(true, request.getOpenAtRevision()));
@@ -90,6 +93,14 @@ public final class BackupCalls {
             case LOAD -> load(request.getLoad(), catalog.get().isCollection(request.getGroup()));
             case DESCRIBE, STEP_NOT_SET -> throw ApiException.invalid("name a step; `landfall backup` sends these");
         };
+    }
+
+    private static Message settings(ByteString encoded) {
+        try {
+            return new ToDirectory.RestoreSettings(Catalog.Setting.readAll(new Decoder(encoded.toByteArray())));
+        } catch (Decoder.Malformed malformed) {
+            throw ApiException.invalid("the settings are malformed: " + malformed.getMessage());
+        }
     }
 
     /// Whether a revision or a clock can go on counting from there.
@@ -132,6 +143,8 @@ public final class BackupCalls {
                 .setFeedMillis(known.retention().feedMillis())
                 .addAllRevokedTokens(new TreeSet<>(known.revokedTokens()))
                 .addAllPreferredZones(known.preferredZones())
+                .setSettings(ByteString.copyFrom(Catalog.Setting.writeAll(known.portableSettings(), new Encoder())
+                        .toArray()))
                 .setRevisionFloor(known.firstRevision(known.groups().size()));
         for (Catalog.Group group :
                 known.groups().subList(1 + known.ledgerShards(), known.groups().size())) {
