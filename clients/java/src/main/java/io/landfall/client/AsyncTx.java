@@ -1,11 +1,18 @@
 package io.landfall.client;
 
+import io.landfall.api.Answer;
 import io.landfall.api.Entry;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 
 /** Like {@link Tx}, but reads return at once and may run side by side. Any thread may use it. */
 public final class AsyncTx extends ReadingDraft {
+    /** Each completes once the code that follows one answered read has run. */
+    private final Set<CompletableFuture<?>> deliveries = new HashSet<>();
+
     AsyncTx(Attempts attempts) {
         super(attempts);
     }
@@ -45,5 +52,44 @@ public final class AsyncTx extends ReadingDraft {
      */
     public CompletableFuture<Entry> check(String collection, String key) {
         return fetch(collection, List.of(key), false).thenApply(entries -> entries.get(0));
+    }
+
+    @Override
+    CompletableFuture<Answer> delivered(CompletableFuture<Answer> read) {
+        CompletableFuture<Answer> given = new CompletableFuture<>();
+        var unused = read.whenComplete((answer, error) -> {
+            CompletableFuture<Boolean> delivery = new CompletableFuture<>();
+            synchronized (this) {
+                deliveries.add(delivery);
+            }
+            if (error == null) {
+                given.complete(answer);
+            } else {
+                given.completeExceptionally(error);
+            }
+            synchronized (this) {
+                deliveries.remove(delivery);
+            }
+            delivery.complete(true);
+        });
+        return given;
+    }
+
+    /** An answered read is no longer open, so ending the attempt during its delivery would submit half of the work. */
+    @Override
+    CompletionStage<?> finished(CompletionStage<?> function) {
+        return function.thenCompose(unused -> endBetweenDeliveries());
+    }
+
+    private CompletableFuture<Boolean> endBetweenDeliveries() {
+        CompletableFuture<?> running;
+        synchronized (this) {
+            if (deliveries.isEmpty()) {
+                end();
+                return CompletableFuture.completedFuture(true);
+            }
+            running = deliveries.iterator().next();
+        }
+        return running.thenCompose(unused -> endBetweenDeliveries());
     }
 }

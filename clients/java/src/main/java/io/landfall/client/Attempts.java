@@ -117,7 +117,7 @@ final class Attempts {
     <T extends ReadingDraft> void run(T draft, Function<T, ? extends CompletionStage<?>> body) {
         CompletionStage<?> ran;
         try {
-            ran = requireNonNull(body.apply(draft), "The function must return a stage.");
+            ran = draft.finished(requireNonNull(body.apply(draft), "The function must return a stage."));
         } catch (Throwable e) {
             // Kotlin and Scala throw checked exceptions without declaring them.
             ran = CompletableFuture.failedFuture(e);

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt of a {@code transact} function. Whatever it reads becomes a check, and reads the same ever after. */
@@ -49,6 +50,7 @@ public abstract sealed class ReadingDraft extends Draft permits Tx, AsyncTx {
     private boolean tentative;
     private boolean checkedStandIn;
     private int openReads;
+    private boolean endedWithOpenRead;
 
     ReadingDraft(Attempts attempts) {
         this.attempts = attempts;
@@ -134,8 +136,24 @@ public abstract sealed class ReadingDraft extends Draft permits Tx, AsyncTx {
             }
             openReads++;
         }
-        return attempts.read(read.request(), turn)
+        return delivered(attempts.read(read.request(), turn))
                 .handle((answer, error) -> onRead(collection, keys, own, mayWrite, answer, error));
+    }
+
+    /** The read as the function is to get it. */
+    CompletableFuture<Answer> delivered(CompletableFuture<Answer> read) {
+        return read;
+    }
+
+    /** Completes once the function, which has returned this stage, has done all its work. */
+    CompletionStage<?> finished(CompletionStage<?> function) {
+        return function;
+    }
+
+    @Override
+    synchronized void end() {
+        super.end();
+        endedWithOpenRead |= openReads > 0;
     }
 
     private synchronized List<Entry> onRead(
@@ -326,7 +344,7 @@ public abstract sealed class ReadingDraft extends Draft permits Tx, AsyncTx {
 
     /** Whether the function is plainly unfinished. What follows a read that is still open would be left out. */
     synchronized boolean returnedEarly() {
-        return isEmpty() || openReads > 0;
+        return isEmpty() || endedWithOpenRead;
     }
 
     synchronized boolean readAnything() {
