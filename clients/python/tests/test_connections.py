@@ -117,6 +117,18 @@ class ConnectionsTest(unittest.TestCase):
         gc.collect()
         eventually(lambda: node.open_sessions == 0)
 
+    def test_a_client_serves_an_exit_handler_that_is_older_than_it(self):
+        program = """if True:
+            import atexit, sys
+            atexit.register(lambda: print(landfall.transact("last", lambda tx: tx.put("c", "k", 1)).committed))
+            from landfall import Landfall
+            landfall = Landfall(sys.argv[1])
+            landfall.get("c", "k")
+        """
+        command = [sys.executable, "-c", program, ScriptedNode(self).address]
+        ended = subprocess.run(command, capture_output=True, text=True, timeout=120, check=True)
+        self.assertEqual(ended.stdout, "True\n", ended.stderr)
+
     def test_one_client_serves_one_event_loop_after_another(self):
         landfall = AsyncLandfall(ScriptedNode(self).address)
         self.addCleanup(landfall.close)

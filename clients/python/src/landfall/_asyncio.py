@@ -1,6 +1,8 @@
 """The client for asyncio. `Landfall` and `Tx` describe each call."""
 
+import asyncio
 import inspect
+from collections import deque
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
 from typing import Any, TypeVar
 
@@ -80,13 +82,13 @@ class AsyncLandfall(BaseClient):
         reverse: bool = False,
         limit: int | None = None,
     ) -> AsyncIterator[Entry]:
-        return _items(self._scan(collection, prefix, start, end, reverse=reverse, limit=limit))
+        return _Items(self._scan(collection, prefix, start, end, reverse=reverse, limit=limit))
 
     def changes(self, collection: str, after: int = 0, *, cluster_id: str = "") -> AsyncIterator[Change]:
-        return _items(self._changes(collection, after, follow=False, cluster_id=cluster_id))
+        return _Items(self._changes(collection, after, follow=False, cluster_id=cluster_id))
 
     def follow_changes(self, collection: str, after: int = 0, *, cluster_id: str = "") -> AsyncIterator[Change]:
-        return _items(self._changes(collection, after, follow=True, cluster_id=cluster_id))
+        return _Items(self._changes(collection, after, follow=True, cluster_id=cluster_id))
 
     async def cluster_id(self) -> str:
         return await self._cluster_id()
@@ -95,13 +97,13 @@ class AsyncLandfall(BaseClient):
         return await self._snapshot(ranges, follow)
 
     def follow_cluster(self, cursor: str = "") -> AsyncIterator[Landed | Resolved]:
-        return _items(self._follow_cluster(cursor))
+        return _Items(self._follow_cluster(cursor))
 
     def partials(self) -> AsyncIterator[Partial]:
-        return _items(self._partials())
+        return _Items(self._partials())
 
     def follow_partials(self, cursor: str = "") -> AsyncIterator[FollowedPartial]:
-        return _items(self._follow_partials(cursor))
+        return _Items(self._follow_partials(cursor))
 
     async def acknowledge(self, id: str, note: str = "") -> Partial:
         return await self._acknowledge(id, note)
@@ -129,7 +131,38 @@ class AsyncLandfall(BaseClient):
         return AsyncioMailboxes()
 
 
-async def _items(pages: Pages[T]) -> AsyncIterator[T]:
-    async for page in pages:
-        for item in page:
-            yield item
+class _Items(AsyncIterator[T]):
+    """Not a generator, which would look complete after one cancelled wait, as by `asyncio.wait_for`."""
+
+    def __init__(self, pages: Pages[T]) -> None:
+        self._pages = pages
+        self._items: deque[T] = deque()
+        self._page: asyncio.Task[list[T] | None] | None = None
+
+    async def __anext__(self) -> T:
+        while not self._items:
+            coming = self._page = self._page or self._ask()
+            await asyncio.wait([coming])  # Unlike a plain await, this leaves the task running if it is cancelled.
+            if coming is self._page:  # Else another task has taken it.
+                if (page := coming.result()) is None:
+                    raise StopAsyncIteration
+                self._items.extend(page)
+                self._page = None
+        return self._items.popleft()
+
+    async def aclose(self) -> None:
+        coming, self._page = self._page, None
+        self._items.clear()
+        if coming:
+            coming.cancel()
+            await asyncio.wait([coming])
+        await self._pages.aclose()
+
+    def _ask(self) -> asyncio.Task[list[T] | None]:
+        async def next_page() -> list[T] | None:
+            return await anext(self._pages, None)
+
+        task = asyncio.create_task(next_page())
+        # Nobody takes the error of a stream that was abandoned, and asyncio would log that.
+        task.add_done_callback(lambda done: done.cancelled() or done.exception())
+        return task

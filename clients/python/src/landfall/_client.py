@@ -78,8 +78,9 @@ class BaseClient:
         self._clock = ClusterClock(self._nodes)
         # By collection, once its changes have been read.
         self._change_sources: dict[str, ChangeSource] = {}
-        # The sessions' threads would otherwise outlive a client that is dropped unclosed.
-        weakref.finalize(self._clock, self._nodes.close)
+        # The sessions' threads would otherwise outlive a client that is dropped unclosed. At exit it stays open, since
+        # the application's exit handlers may run later than this one would.
+        weakref.finalize(self._clock, self._nodes.close).atexit = False  # type: ignore[misc]
 
     def with_deadline(self: SelfT, seconds: float) -> SelfT:
         """The same client and connections, with another deadline. Closing either closes both."""
@@ -146,7 +147,7 @@ class BaseClient:
             if page.changes:
                 call.changes.after = page.changes[-1].revision
                 call.changes.limit = _LATER_PAGES
-                yield [change_of(change) for change in page.changes]
+            yield [change_of(change) for change in page.changes]
             if not follow and call.changes.after >= page.revision:
                 return
 
