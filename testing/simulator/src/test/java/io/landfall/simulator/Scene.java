@@ -39,8 +39,9 @@ final class Scene implements AutoCloseable {
     /// The result waits for the answer.
     Supplier<Answer> start(String call) {
         List<Answer> answers = new ArrayList<>();
-        calls.send(
-                parse(call, Call.class).toBuilder().setDeadlineMillis(30_000), result -> answers.add(result.heard()));
+        Call.Builder given = parse(call, Call.class).toBuilder();
+        int deadlineMillis = given.getDeadlineMillis() == 0 ? 30_000 : given.getDeadlineMillis();
+        calls.send(given.setDeadlineMillis(deadlineMillis), result -> answers.add(result.heard()));
         return () -> {
             var _ = world.runUntil(() -> !answers.isEmpty(), Simulation.PATIENCE);
             return answers.getFirst();

@@ -118,7 +118,8 @@ public final class Coordinator implements LeaderRole {
         IntUnaryOperator left = millis -> (int) Math.max(0, millis - NANOSECONDS.toMillis(nanos));
         return switch (request) {
             case ToLedger.Submit submit -> submit.waiting(left.applyAsInt(submit.waitMillis()));
-            case ToLedger.Lookup lookup -> lookup.waiting(left.applyAsInt(lookup.waitMillis()));
+            case ToLedger.Lookup lookup ->
+                lookup.waiting(left.applyAsInt(lookup.waitMillis()), left.applyAsInt(lookup.longestWaitMillis()));
             case ToLedger.DeclineName decline -> decline.waiting(left.applyAsInt(decline.waitMillis()));
             default -> request;
         };
@@ -256,7 +257,7 @@ public final class Coordinator implements LeaderRole {
         }
         CoordinatedTransaction open = transactions.ofId(lookup.id());
         if (open != null) {
-            open.callers().addLookup(from, lookup.waitMillis());
+            open.callers().addLookup(from, lookup);
             return;
         }
         if (record.outcome() == null && lookup.resolve()) {

@@ -30,7 +30,8 @@ final class WaitingCallers {
     /// A larger transaction is slow by itself.
     private static final int MOST_TIMED_BYTES = 32 << 10;
 
-    /// How long a lookup of an atomic commit waits for its revisions, at least. They usually take a round.
+    /// How long a lookup of an atomic commit waits for its revisions, if its deadline allows. They usually take a
+    /// round.
     private static final int REVISIONS_WAIT_MILLIS = 2_000;
 
     private final GroupContext context;
@@ -73,8 +74,9 @@ final class WaitingCallers {
         }
     }
 
-    void addLookup(ReplyAddress address, int waitMillis) {
-        add(address, committedEarly ? Math.max(waitMillis, REVISIONS_WAIT_MILLIS) : waitMillis, false, null);
+    void addLookup(ReplyAddress address, ToLedger.Lookup lookup) {
+        int forRevisionsMillis = committedEarly ? Math.min(REVISIONS_WAIT_MILLIS, lookup.longestWaitMillis()) : 0;
+        add(address, Math.max(lookup.waitMillis(), forRevisionsMillis), false, null);
     }
 
     /// The task runs as soon as the outcome is decided, before any other attempt can begin. If the wait ends first,

@@ -22,10 +22,14 @@ public record LostAttempts(List<Loss> listed, int unlisted) {
                     .toList();
             return new Loss(attempt, loss.reason(), loss.stamp().millis(), collections);
         }
+
+        private boolean ran() {
+            return reason != Reason.RESOLVED && reason != Reason.OTHER_ATTEMPT;
+        }
     }
 
-    /// Adds an attempt after the first. The lowest number makes room, so the highest is always listed. So is one
-    /// that was undone, since it forbids a retry.
+    /// Adds an attempt after the first. The lowest number makes room, so the highest is always listed. So are those
+    /// that decide whether to retry.
     public LostAttempts withLater(int attempt, TransactionOutcome loss) {
         List<Loss> all = new ArrayList<>(listed);
         all.add(Loss.of(attempt, loss));
@@ -35,17 +39,28 @@ public record LostAttempts(List<Loss> listed, int unlisted) {
         }
         all.remove(all.stream()
                 .limit(MOST_LATER_ATTEMPTS)
-                .filter(each -> each.reason != Reason.UNDONE)
+                .filter(each -> !decidesRetry(each, all))
                 .findFirst()
                 .orElse(all.getFirst()));
         return new LostAttempts(List.copyOf(all), unlisted + 1);
+    }
+
+    /// Whether it was undone, or is the last that ran and is followed only by some that met no data.
+    private static boolean decidesRetry(Loss loss, List<Loss> all) {
+        List<Loss> later = all.subList(all.indexOf(loss) + 1, all.size());
+        return loss.reason == Reason.UNDONE
+                || (loss.ran() && !later.isEmpty() && later.stream().noneMatch(Loss::ran));
+    }
+
+    private boolean couldBeDropped(Loss loss) {
+        return loss.attempt > 1 && !decidesRetry(loss, listed);
     }
 
     /// Whether this later attempt is listed, or may be one of the unlisted.
     public boolean mayCount(int attempt) {
         return listed.stream().anyMatch(loss -> loss.attempt == attempt)
                 || (unlisted > 0
-                        && listed.stream().allMatch(loss -> loss.attempt > attempt || loss.reason == Reason.UNDONE));
+                        && listed.stream().allMatch(loss -> loss.attempt > attempt || decidesRetry(loss, listed)));
     }
 
     public LostAttempts replacing(Reason old, Reason next) {
@@ -70,8 +85,8 @@ public record LostAttempts(List<Loss> listed, int unlisted) {
         for (int i = listed.size() - 1; i >= 0 && above > TransactionId.LAST_ATTEMPT; i--) {
             int gap = listed.get(i).attempt - 1;
             int below = i == 0 ? 0 : listed.get(i - 1).attempt;
-            // Those that were dropped from the list lie below all its later attempts that are not undone.
-            if (gap > below && (unlisted == 0 || (below > 1 && listed.get(i - 1).reason != Reason.UNDONE))) {
+            // Those that were dropped from the list lie below all its later attempts that could have been dropped.
+            if (gap > below && (unlisted == 0 || listed.subList(0, i).stream().anyMatch(this::couldBeDropped))) {
                 return gap;
             }
         }

@@ -71,7 +71,7 @@ final class LedgerCalls {
         return askAbout(
                 id,
                 origin,
-                wait -> new ToLedger.Lookup(id, resolve, Math.min(wait, asked), origin),
+                wait -> new ToLedger.Lookup(id, resolve, Math.min(wait, asked), origin, wait),
                 GatewayCall::timedOut);
     }
 
