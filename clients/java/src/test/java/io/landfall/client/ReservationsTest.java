@@ -62,23 +62,31 @@ class ReservationsTest {
     }
 
     @Test
-    void anExtensionWithoutItsAddIsToldWhatToWrite() {
+    void anExtensionKeepsTheAddOfAReservationInTheSameDraft() {
+        Draft draft = new Draft().add("c", "a", 0).reserve("c", "hold", "a", 2, TTL);
+        assertThat(lastAdds(draft.put("c", "hold", "reserved 2 of a", Expiry.after(TTL))))
+                .containsExactly("c/a+2");
+        assertThat(lastAdds(draft.put("c", "hold", "sold", Expiry.after(TTL)))).isEmpty();
+    }
+
+    @Test
+    void aReservationThatTheFunctionHasEndedIsNotExtended() {
         landfall.transact("b", tx -> {
             String text = tx.read("c", "h0").getText();
-            Transaction before = tx.build("b");
-            assertThatThrownBy(() -> tx.put("c", "h0", text, Expiry.after(TTL)))
-                    .hasMessageContaining(".add(\"c\", \"a\", 2)");
-            assertThat(tx.build("b")).isEqualTo(before);
+            tx.release("c", "h0");
+            tx.put("c", "h0", text, Expiry.after(TTL)).put("c", "h0", text, Expiry.after(TTL));
+            assertThat(tx.build("b").getParts(0).getActionsList())
+                    .anyMatch(action -> action.getPut().getDropAdds());
         });
     }
 
     @Test
     void textAloneCreditsNoCounter() {
-        assertNeedsItsAdd(new Draft(), "h1");
+        assertSentAsGiven(new Draft(), "h1");
         landfall.transact("b", tx -> {
             tx.read("c", "h0");
-            assertNeedsItsAdd(tx, "h0");
-            assertNeedsItsAdd(tx, "h1");
+            assertSentAsGiven(tx, "h0");
+            assertSentAsGiven(tx, "h1");
         });
     }
 
@@ -115,11 +123,10 @@ class ReservationsTest {
         });
     }
 
-    private static void assertNeedsItsAdd(Draft draft, String key) {
+    private static void assertSentAsGiven(Draft draft, String key) {
         String text = "reserved 3 of a";
-        assertThatThrownBy(() -> draft.put("c", key, text, Expiry.after(TTL))).hasMessageContaining("nothing back");
-        assertThatThrownBy(() -> draft.insert("c", key, text, Expiry.after(TTL)))
-                .hasMessageContaining("nothing back");
+        draft.put("c", key, text, Expiry.after(TTL));
+        assertThat(lastAdds(draft)).isEmpty();
         draft.put("c", key, text, Expiry.after(TTL).add("d", "a", 3));
         assertThat(lastAdds(draft)).containsExactly("d/a+3");
     }
@@ -172,13 +179,12 @@ class ReservationsTest {
         synchronized (tx) {
             String text = tx.known("c", key).getText();
             Reservation held = Reservation.parse(text);
-            return held != null
-                    && (attempt(tx, () -> tx.put("c", key, text, Expiry.after(TTL)), 0)
-                            || attempt(
-                                    tx,
-                                    () -> tx.put(
-                                            "c", key, text, Expiry.after(TTL).add("c", held.counter(), held.amount())),
-                                    0));
+            if (held == null) {
+                return false;
+            }
+            Expiry plain = Expiry.after(TTL);
+            Expiry expiry = random.nextBoolean() ? plain : plain.add("c", held.counter(), held.amount());
+            return attempt(tx, () -> tx.put("c", key, text, expiry), 0);
         }
     }
 
@@ -210,7 +216,13 @@ class ReservationsTest {
             long onExpiry = action.getPut().getOnExpiryList().stream()
                     .mapToLong(ExpiryAdd::getDelta)
                     .sum();
-            adds.put(key, action.getAdd().getDelta() + onExpiry);
+            boolean keepsItsAdds = action.getPut().hasTtl()
+                    && !action.getPut().getDropAdds()
+                    && onExpiry == 0
+                    && action.getPut().getText().equals("reserved " + HELD.get(key) + " of a");
+            if (!keepsItsAdds) {
+                adds.put(key, action.getAdd().getDelta() + onExpiry);
+            }
         }
         return adds.values().stream().mapToLong(Long::longValue).sum();
     }

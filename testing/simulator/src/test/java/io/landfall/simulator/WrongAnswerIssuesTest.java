@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.api.Answer;
-import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -14,21 +13,6 @@ import org.junit.jupiter.api.Test;
 class WrongAnswerIssuesTest {
     @AutoClose
     private final Scene scene = new Scene("a", "b");
-
-    /// See "A reservation that is extended by hand gives nothing back" among the known issues.
-    @Test
-    void knownIssueAReservationThatIsPutAgainLosesItsAdd() {
-        String reservation = "actions { put { key: 'hold' text: 'reserved 2 of lane' ttl { seconds: 5 } %s } }";
-        scene.commit(part(
-                "a", put("lane", 8, "") + reservation.formatted("on_expiry { collection: 'a' key: 'lane' delta: 2 }")));
-        scene.commit(part("a", reservation.formatted("")));
-        scene.pass(20);
-
-        List<String> keys = scene.keys("a");
-
-        assertThat(keys).as("the reservation has lapsed").hasSize(1);
-        assertThatThrownBy(() -> assertThat(keys).containsExactly("lane=10")).isInstanceOf(AssertionError.class);
-    }
 
     /// See "A bare revision of another cluster is accepted" among the known issues.
     @Test

@@ -281,6 +281,7 @@ final class GivenPart {
                 }
                 case Put.TTL_FIELD_NUMBER << FIELD | SIZED -> put.timer().readTtl(fields);
                 case Put.ON_EXPIRY_FIELD_NUMBER << FIELD | SIZED -> put.timer().readAdd(fields);
+                case Put.DROP_ADDS_FIELD_NUMBER << FIELD -> put.timer().dropsAdds = fields.in.readBool();
                 default -> throw ProtoReader.unknown(tag, Put.getDescriptor());
             }
         }

@@ -27,6 +27,7 @@ final class GivenTimer {
 
     private final List<Add> adds = new ArrayList<>(1);
     private @Nullable GivenDuration ttl;
+    boolean dropsAdds;
 
     void readTtl(ProtoReader fields) throws IOException {
         ttl = GivenDuration.read(fields, ttl);
@@ -80,6 +81,8 @@ final class GivenTimer {
             checked.add(new Timer.Add(group, add.key, add.delta));
         }
         return new Part.Touch(
-                Timer.row(0, key), Part.UNCHECKED, new Action.Put(new Timer(ttlMillis, checked).toValue()));
+                Timer.row(0, key),
+                Part.UNCHECKED,
+                new Action.Put(new Timer(ttlMillis, checked, dropsAdds, 0).toValue()));
     }
 }

@@ -122,7 +122,10 @@ public final class GivenTransaction {
         shortest.addPartsBuilder()
                 .setCollection("c")
                 .addActionsBuilder()
-                .setPut(part.getActions(0).getPut().toBuilder().clearTtl().clearOnExpiry());
+                .setPut(part.getActions(0).getPut().toBuilder()
+                        .clearTtl()
+                        .clearOnExpiry()
+                        .clearDropAdds());
         return shortest.build().getSerializedSize() <= bytes;
     }
 
