@@ -15,4 +15,8 @@ and so counted as redoable if an earlier COMMIT made the outcome partial. It now
 That was taken for a cost, but it is an untrue reason, and seed 72000278 failed on it. A part is now logged with the real revisions in place of its provisional ones, which are known once it is staged.
 `itIsOnlyOvertakenIfItsRivalOnlyCheckedThatKey` fails without that, under a later leader.
 
-**Cost.** A leader encodes such a part once more. The format is unchanged. A part that an older build staged, and that is overtaken after the upgrade, can still be called `STALE` when it was only overtaken.
+**Cost.** A leader encodes such a part once more. The format is unchanged.
+
+**Parts of older builds.** One that was staged before that fix, and overtaken after the upgrade, was still called `STALE` falsely. A part that has not been overtaken still has the revisions that it checked.
+So a leader that inherits one takes them from its keys as they load, and logs the body again, with the new decision `REWRITE`. A part that was overtaken before the upgrade stays `STALE`: what it had read is gone, and the other reason would invite a redo.
+`EarlierBuildsPartsTest.aProvisionalCheckIsStaleOnlyIfItsKeyWasWritten` failed before, under the same leader and a later one.

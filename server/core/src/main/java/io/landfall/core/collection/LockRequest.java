@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class LockRequest {
     final LivePart part;
     final KeyLock lock;
-    final Part.Touch touch;
+    Part.Touch touch;
     final LockMode mode;
 
     @Nullable
@@ -62,7 +62,8 @@ final class LockRequest {
 
     /// A part that was once staged has passed this check. If the key has been written since, the part has been
     /// overtaken, so only then is the check made again. A later leader meets a provisional revision only in a
-    /// part that an older build has logged. It then fails, because an application redoes a part whose checks pass.
+    /// part that was overtaken under an older build. It then fails, because an application redoes a part whose
+    /// checks pass.
     private boolean passesProvisionally() {
         boolean hasPassed = !part.isNew() && part.overtakenAt == null;
         return ProvisionalRevisions.isProvisional(touch.revision())

@@ -8,6 +8,7 @@ import io.landfall.core.model.KeyState;
 import io.landfall.core.model.OwedAdds;
 import io.landfall.core.model.Part;
 import io.landfall.core.model.PartState;
+import io.landfall.core.model.ProvisionalRevisions;
 import io.landfall.core.model.Reason;
 import io.landfall.core.model.Ticket;
 import io.landfall.core.model.Timer;
@@ -260,6 +261,25 @@ final class PartTable {
             part.keepAddsOfExtendedExpiries();
             part.body = part.bodyToLog();
             charge(part);
+        }
+    }
+
+    /// Call for each inherited part, before any request. Older builds logged provisional revisions, which only their
+    /// leader understood. Unless the part has been overtaken, each stands for its key's present revision.
+    void resolveProvisionalChecks(LivePart part) {
+        for (LockRequest check : part.lockRequests) {
+            if (part.overtakenAt == null && ProvisionalRevisions.isProvisional(check.touch.revision())) {
+                cache.whenLoaded(List.of(check.lock), () -> resolve(check));
+            }
+        }
+    }
+
+    private void resolve(LockRequest check) {
+        LivePart part = check.part;
+        check.touch = new Part.Touch(check.lock.key, check.lock.state.revision(), check.touch.action());
+        if (!part.checksProvisionally() && !part.partState.isFinal()) {
+            part.body = part.bodyToLog();
+            CollectionReplica.Decision.REWRITE.of(part.ticket, proposals).array(part.body);
         }
     }
 
