@@ -5,10 +5,22 @@ The rival was lost, and the booking was partial, though nobody had written its k
 
 **The cause.** The commit of a part that only checks overtakes (rule 10), and a transaction of which only such parts commit is a loss (rule 5).
 
-**Why it is open.** Three fixes were weighed on paper, and none was built.
+**The attempt.** [A patch](../experiments/put-off-checks.patch) puts off the commit of a part that only checks, if it would overtake another. The coordinator commits it once a write has landed, and cancels it if none can.
+The booking of the expected failure then commits. But meanwhile the check must either keep its key or give it up. Both were simulated, with the rival's write held up for two minutes, and a bystander that writes only the booking's key:
 
-- Let a check overtake nobody. Then the booking comes after the rival in one collection, and may come before it, through a third transaction, in the others. That gives up the serial order.
-- Commit the checks only once a write has landed. Their holds then run out whenever another collection is slow, which makes partials of transactions that land today.
-- Make the booking wait for the rival's outcome. A collection would have to ask the ledger before it drops a part, and log the doubt. That changes the protocol and the format, to save one partial after two faults of over 10 s.
+| The waiting check | The rival's write | Booking | Rival | Bystander |
+| --- | --- | --- | --- | --- |
+| can be revoked | lands | committed | **partial** | committed |
+| keeps its key | is overtaken | committed | lost | **lost** |
+| keeps its key | lands | partial | committed | **lost** |
+
+**Why it failed.** The first makes a partial in a collection that its COMMIT had reached in time, which is a worse breach of the same promise.
+The second locks a key of a sound collection for as long as another collection is cut off, which holds exist to prevent. By reading, two such rivals that each check what the other writes would also wait for ever.
+
+Two more were weighed and not built:
+
+- Let a check overtake nobody. That is the planted bug `serial-only-writers-overtake`, and gives up the serial order.
+- Commit the check, and keep the booking pending until the rival has an outcome. A collection would have to log who overtook each part, and ask their ledger shards before it drops one.
+  This alone breaks no promise. It changes the protocol, its models and the format, to save one partial after two faults of over 10 s.
 
 **Test.** `LateCommitTest.knownIssueARivalThatChecksAKeyAndIsThenLostKeepsALatePartFromLanding`, which is expected to fail.
