@@ -25,3 +25,12 @@ cursor. A check in each client would have left out HTTP and gRPC.
 `CollectionTest.aFollowerWhoIsAheadIsAnsweredWithoutWaiting`. All failed before.
 
 **Cost.** A cursor is 5 or 6 characters longer. The hostile client used a revision of 2^60 to make its long polls wait, and now polls an idle collection.
+
+## Still open: a cluster that started empty
+
+A restore leaps by a random 2^40 to 2^41 revisions, so it refuses the old cluster's. But two clusters that both started empty get the very same request, and either cure breaks programs that follow the manual:
+
+| Cure | What it breaks |
+| --- | --- |
+| Each cluster starts at a revision of its own, such as its founding time in microseconds, which fits JavaScript's numbers | The promise that revisions count from 1, and every follower that checks for a gap from 0 |
+| A revision is refused without `cluster` | Every program that pages or resumes with `after` alone |

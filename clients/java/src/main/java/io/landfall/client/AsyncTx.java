@@ -2,7 +2,8 @@ package io.landfall.client;
 
 import io.landfall.api.Answer;
 import io.landfall.api.Entry;
-import java.util.HashSet;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -11,7 +12,7 @@ import java.util.concurrent.CompletionStage;
 /** Like {@link Tx}, but reads return at once and may run side by side. Any thread may use it. */
 public final class AsyncTx extends ReadingDraft {
     /** Each completes once the code that follows one answered read has run. */
-    private final Set<CompletableFuture<?>> deliveries = new HashSet<>();
+    private final Set<CompletableFuture<?>> deliveries = Collections.newSetFromMap(new IdentityHashMap<>(2));
 
     AsyncTx(Attempts attempts) {
         super(attempts);

@@ -8,12 +8,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.landfall.api.BackupRequest;
 import io.landfall.api.Outcome;
+import io.landfall.backup.Target;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /// A put with a `ttl` and no adds keeps those of the key's expiry, if it leaves the value as it is.
 class ExtendedExpiryTest {
@@ -49,6 +54,28 @@ class ExtendedExpiryTest {
 
         assertThat(scene.keys("a")).isEmpty();
         assertThat(scene.keys("b")).isEmpty();
+    }
+
+    @Test
+    void aRestoredExtensionCanBeExtendedAgain(@TempDir Path folder) throws IOException {
+        try (BackupScene old = new BackupScene(1);
+                BackupScene restored = new BackupScene(2)) {
+            old.access.create("a");
+            old.access.create("b");
+            var _ = old.call("submit { id: 'first' " + part("a", put("hold", 1, ttl(1) + ADD)) + "}");
+            var _ = old.call("submit { id: 'second' " + part("a", put("hold", 1, ttl(900))) + "}");
+            old.backUp(folder);
+            restored.restore(folder, new Target.Latest());
+            restored.world.runFor(Duration.ofSeconds(5));
+            var _ = restored.call("submit { id: 'third' " + part("a", put("hold", 1, ttl(1))) + "}");
+            restored.world.runFor(Duration.ofSeconds(5));
+
+            assertThat(restored.call("read { collection: 'b' keys: 'lane' }")
+                            .getRead()
+                            .getEntries(0)
+                            .getInt())
+                    .isEqualTo(2);
+        }
     }
 
     @Test
