@@ -4,8 +4,6 @@ import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 
 /// Says which [Timer] has the adds of a key's expiry, since timers can be found only by their deadlines. It is the
@@ -15,6 +13,8 @@ import java.util.Arrays;
 /// @param valueHash of what the key holds. A leader loads only the head of a long value
 public record OwedAdds(long valueHash, long deadlineMillis) {
     private static final int KEY_AT = 2;
+    private static final long FNV_OFFSET = 0xCBF29CE484222325L;
+    private static final long FNV_PRIME = 0x100000001B3L;
 
     public static OwedAdds of(Value value) {
         Decoder in = new Decoder(((Value.Binary) value).bytes().array());
@@ -26,15 +26,15 @@ public record OwedAdds(long valueHash, long deadlineMillis) {
                 new Bytes(new Encoder().signed(valueHash).number(deadlineMillis).toArray()));
     }
 
+    /// FNV-1a. A forged collision gains nothing, since its writer could extend the key anyway.
     public static long hash(Value value) {
         Encoder out = new Encoder();
         value.write(out);
-        try {
-            return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(out.toArray()))
-                    .getLong();
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException(e);
+        long hash = FNV_OFFSET;
+        for (int i = 0; i < out.size(); i++) {
+            hash = (hash ^ (out.buffer()[i] & 0xFF)) * FNV_PRIME;
         }
+        return hash;
     }
 
     public static boolean isRow(Bytes key) {
