@@ -1,38 +1,36 @@
-# An import forgets outcomes, open partials and revoked tokens
+# An import forgot outcomes, open partials and revoked tokens
 
-**Still open.** This is a design. None of it has been built or tried.
+**How it showed.** A review of the manual listed it. After `export` and `import` the new cluster knew no old name, so a request that was sent again landed again. A torn transaction was in no list.
 
-**How it showed.** A review of the manual listed it. After `export` and `import` the new cluster knows no old name, so a request that is sent again lands again.
+**Cause.** An export had keys and what was under way, but not the ledger's rows or the directory's settings. `import` sent ordinary transactions, and none of those can record another's outcome.
 
-**Cause.** An export has keys and what was under way, but not the ledger's rows or the directory's settings. `import` sends ordinary transactions, and none of those can record another's outcome.
+**Fix.** `_ledger.jsonl` has each shard's rows, its open tickets and the catalog. A collection's file has the ID behind each revision that it still knows.
+Given those, `import` is a restore: `ExportedCluster` is another `RestoreContents`, so it shuts the cluster, keeps the groups' numbers and resumes by the same code.
+A backup has a cut and exports have none, so `ImportedLedger` first joins the best copy of each shard with the best of each collection, on disk:
 
-**Test.** `NewClusterTest.aNameThatHadLandedIsStillKnown`, which is expected to fail.
+| The ledger says | The collections hold | It records | The operator |
+| --- | --- | --- | --- |
+| landed | every part | the row as it is | |
+| landed | no part | a loss, as `UNDONE` | must allow it |
+| landed, or begun | some parts, and not the others | an open partial, with the missing actions if they were staged | must allow it |
+| begun | an end for every part | the commit or the partial | |
+| begun | no commit | a loss, as `INTERRUPTED` | |
+| nothing | some change | a commit, or an open partial | chooses |
 
-## What would not do
+A staged part that lands gets a revision 2³⁹ beyond its copy's, since a lost disk may have given the next ones to other values.
+
+**What would not do.**
 
 | Option | Why not |
 | --- | --- |
 | Decline every old name in the new cluster | It never lands again, but its caller is told that it did not land, and books under a new name |
 | Submit a dummy write under each name | The outcome lists other parts, a resend has other content, and no partial is open |
-| Load the best copy of each shard as it is | A backup has a cut, and exports have none. A shard that is ahead of a collection says `COMMITTED` of a write that is gone. One that is behind lets a name land again |
+| Load the best copy of each shard as it is | A shard that is ahead of a collection says `COMMITTED` of a write that is gone. One that is behind lets a name land again |
+| Compare revisions, and not IDs | The end of a copy may never have committed, so its revision may be another transaction's |
 
-## The design
+**Cost.** Exports have format 3, and grow with the outcomes. A whole import needs an empty cluster with as many shards, and room in the temporary folder. Nothing on a booking's path changed.
 
-1. `export` writes each shard's rows as `LedgerRecords`, without needing the feed, and its horizon. It writes the catalog as a backup keeps it, with the revocations and the retention.
-   For each collection it adds the ID and revision of every change that is kept.
-2. Given those files, `import` becomes a restore, through `BatchSender` and `RestoreLoader`. It needs an empty cluster with as many shards, and keeps the groups' numbers, by which outcomes and fingerprints
-   name collections. Keys keep their revisions, which outcomes quote. Revocations are the union of all the copies.
-3. It joins the best copy of each shard with the best of each collection, sorted on disk, since neither fits in memory:
+**Limits.** If the ledger's copy lags and a collection has forgotten a part that only checked, that part counts as missing, and the commit becomes a partial.
+A repaired partial that lacks yet another part is opened again, and can then only be acknowledged, since its repair has landed.
 
-   | The ledger says | The collections hold | It records |
-   | --- | --- | --- |
-   | landed | every part | the row as it is |
-   | landed | no part | a loss, as `UNDONE`, as `RestoredShard` does |
-   | landed, or begun | some parts | an open partial, with the missing actions if they are staged |
-   | begun | every part | a commit |
-   | nothing | some change | that the name has landed. Its other parts are unknown, so it is in doubt, and the operator chooses |
-
-   A later attempt must also mark its name's row, and a repair must close or reopen its partial.
-4. The seeded backup tests judge it, with exports from any two of five nodes.
-
-The third step is the work: a partial whose missing actions are unknown is new to the ledger, and to every client's `redo`.
+**Tests.** `ImportOutcomesTest` exports real nodes twice, and imports the late files alone and mixed with early ones. `ImportedLedgerTest` draws 300 histories, in which each copy ends at a step of its own.

@@ -8,7 +8,7 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
 
-/// What the operator makes of the atomic transactions that exports cannot settle.
+/// What the operator makes of the transactions that exports cannot settle.
 final class DoubtOptions {
     /// It has no default: leaving one out may lose a confirmed write, and including it may land half of one.
     /// See journal/bugs/export-drops-staged-writes.md.
@@ -16,7 +16,7 @@ final class DoubtOptions {
             names = "--in-doubt",
             paramLabel = "CHOICE",
             converter = Parser.class,
-            description = "include or leave-out, for the atomic transactions that the exports cannot settle."
+            description = "include or leave-out, for the transactions that the exports cannot settle."
                     + " Without it, they stop the import before it loads anything.")
     Verdict usual = Verdict.IN_DOUBT;
 
@@ -25,6 +25,13 @@ final class DoubtOptions {
             paramLabel = "ID",
             description = "Does the opposite of --in-doubt with this transaction. May be repeated.")
     Set<String> exceptions = new LinkedHashSet<>();
+
+    /// Gets a cluster back when its last copies lack confirmed writes. Off, since a file may just have been left out.
+    /// See journal/bugs/import-forgets-outcomes.md.
+    @Option(
+            names = "--allow-missing",
+            description = "Goes on although the exports lack a collection, a ledger shard, or parts that had landed.")
+    boolean allowsMissing;
 
     static final class Parser implements ITypeConverter<Verdict> {
         @Override
@@ -38,7 +45,7 @@ final class DoubtOptions {
     }
 
     boolean areGiven() {
-        return usual != Verdict.IN_DOUBT || !exceptions.isEmpty();
+        return usual != Verdict.IN_DOUBT || !exceptions.isEmpty() || allowsMissing;
     }
 
     Verdict choice(String id) {

@@ -9,16 +9,18 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 
 /// Sorts exported keys into the passes of an import. An expiry may fire as soon as it is set, and its add creates a
-/// missing key. So none that adds is set until every key that is added to has been loaded.
+/// missing key. So none that adds is set until every key that is added to has been loaded. And an add cancels
+/// its counter's expiry, so no counter gets one until every key that adds to it has been loaded.
 final class ExpiryOrder {
     enum Role {
         /// Loaded first, with its expiry if it has one.
-        ADDS_NOTHING,
-        /// Loaded first, and given its expiry in a second pass. Such keys may form a cycle, so no order would do.
-        ADDS_AND_IS_ADDED_TO,
-        /// Loaded last.
+        PLAIN,
+        /// Loaded first, and given its expiry in the last pass. Such keys may form a cycle, so no order would do.
+        EXPIRING_COUNTER,
+        /// Loaded second.
         ONLY_ADDS
     }
 
@@ -44,14 +46,20 @@ final class ExpiryOrder {
                 .toList();
     }
 
+    List<ExportFile> filesWithCounters() {
+        Set<String> collections = counters.stream().map(Counter::collection).collect(Collectors.toSet());
+        return exports.files().stream()
+                .filter(file -> collections.contains(file.origin().collection()))
+                .toList();
+    }
+
     Role roleOf(ExportFile file, ExportedKey key) {
-        if (key.expiry().getOnExpiryCount() == 0) {
-            return Role.ADDS_NOTHING;
+        if (key.expiry().hasTtl()
+                && counters.contains(
+                        new Counter(file.origin().collection(), key.entry().getKey()))) {
+            return Role.EXPIRING_COUNTER;
         }
-        return counters.contains(
-                        new Counter(file.origin().collection(), key.entry().getKey()))
-                ? Role.ADDS_AND_IS_ADDED_TO
-                : Role.ONLY_ADDS;
+        return key.expiry().getOnExpiryCount() == 0 ? Role.PLAIN : Role.ONLY_ADDS;
     }
 
     /// Gives the file's keys that have that role, each with its expiry.

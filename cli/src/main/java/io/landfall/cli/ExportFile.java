@@ -13,6 +13,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.landfall.server.common.ClusterIdentity;
 import io.landfall.server.process.ExportedKey;
 import io.landfall.server.process.OwnerOnly;
+import io.landfall.server.process.StagedVerdicts;
 import io.landfall.server.process.UnderWay;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -24,21 +25,23 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.Stream;
 
 /// One collection's keys, as `export` writes them and `import` reads them: one JSON object to a line.
 ///
 /// ```
-/// {"landfallExport":2,"cluster":"…","collection":"orders","term":3,"index":120,"revision":57,"underWay":[…]}
+/// {"landfallExport":3,"cluster":"…","collection":"orders","term":3,"index":120,"revision":57,"underWay":[…]}
 /// {"key":"order/81","revision":"1","text":"2 pallets","transaction":"booking-81"}
+/// {"group":17,"records":"AQpib29raW5nLTgx"}
 /// {"keys":1,"sha256":"…"}
 /// ```
 ///
 /// The digest covers every earlier line with its newline. The same folder always gives the same file.
-record ExportFile(Path path, Origin origin, List<UnderWay> underWay, long keys, String sha256) {
-    static final int FORMAT = 2;
+record ExportFile(Path path, int format, Origin origin, List<UnderWay> underWay, long keys, String sha256) {
+    static final int FORMAT = 3;
 
-    /// In place of a collection's name, for the file that has no keys and tells of the ledger. No collection can have
-    /// it.
+    /// In place of a collection's name, for the file that has the ledger and the catalog. No collection can have it.
     static final String LEDGER = "_ledger";
 
     private static final String FIRST_LINE = "{\"landfallExport\":";
@@ -53,12 +56,18 @@ record ExportFile(Path path, Origin origin, List<UnderWay> underWay, long keys, 
         }
     }
 
-    private record Header(Origin origin, List<UnderWay> underWay) {}
+    private record Header(int format, Origin origin, List<UnderWay> underWay) {}
 
     /// The file gets its name only once it is whole and durable, and never replaces another.
     ///
     /// @param entries gives each key to the consumer that it is passed
-    static ExportFile write(Path path, Origin origin, List<UnderWay> underWay, Consumer<Consumer<ExportedKey>> entries)
+    /// @param pages does the same for the pages of a collection's writers or of a shard's rows, each with its group
+    static ExportFile write(
+            Path path,
+            Origin origin,
+            List<UnderWay> underWay,
+            Consumer<Consumer<ExportedKey>> entries,
+            Consumer<ObjIntConsumer<byte[]>> pages)
             throws IOException {
         Path draft = path.resolveSibling(path.getFileName() + ".unfinished");
         ExportFile written;
@@ -75,14 +84,16 @@ record ExportFile(Path path, Origin origin, List<UnderWay> underWay, long keys, 
                     .putRawValue("underWay", new RawValue(ExportLines.of(underWay)))
                     .toString();
             out.write(digest.add(header));
-            entries.accept(entry -> {
+            Consumer<String> lines = line -> {
                 try {
-                    out.write(digest.add(ExportLines.of(entry)));
+                    out.write(digest.add(line));
                 } catch (IOException e) {
                     throw new UncheckedIOException(e);
                 }
-            });
-            written = digest.finish(path, origin, underWay);
+            };
+            entries.accept(digest.counting(entry -> lines.accept(ExportLines.of(entry))));
+            pages.accept((page, group) -> lines.accept(ExportLines.of(page, group)));
+            written = digest.finish(path, new Header(FORMAT, origin, underWay));
             out.write(written.lastLine() + "\n");
         }
         sync(draft);
@@ -96,6 +107,11 @@ record ExportFile(Path path, Origin origin, List<UnderWay> underWay, long keys, 
     ///
     /// @throws IOException in words, unless the file is a whole and intact export
     static ExportFile read(Path path, Consumer<ExportedKey> visitor) throws IOException {
+        return read(path, visitor, (_, _) -> {});
+    }
+
+    private static ExportFile read(Path path, Consumer<ExportedKey> keys, ObjIntConsumer<byte[]> pages)
+            throws IOException {
         if (Files.exists(path) && !Files.isRegularFile(path)) {
             throw new IOException(path + " is not a file: name the files that `landfall export --to` wrote");
         }
@@ -110,7 +126,7 @@ record ExportFile(Path path, Origin origin, List<UnderWay> underWay, long keys, 
                 String text = String.valueOf(line);
                 var _ = digest.add(text);
                 try {
-                    visitor.accept(ExportLines.key(text));
+                    ExportLines.read(text, digest.counting(keys), pages);
                 } catch (IOException _) {
                     throw refusal(path, "is damaged in line " + digest.lines);
                 }
@@ -118,12 +134,26 @@ record ExportFile(Path path, Origin origin, List<UnderWay> underWay, long keys, 
             if (line == null || !line.startsWith(LAST_LINE) || !line.endsWith("}")) {
                 throw refusal(path, "is unfinished: it lacks the last line, which has its checksum");
             }
-            ExportFile found = digest.finish(path, header.origin, header.underWay);
+            ExportFile found = digest.finish(path, header);
             if (!found.lastLine().equals(line)) {
                 throw refusal(path, "is damaged: its content does not match its checksum");
             }
             return found;
         }
+    }
+
+    void readAgain(Consumer<ExportedKey> entries, ObjIntConsumer<byte[]> pages) throws IOException {
+        if (!read(path, entries, pages).equals(this)) {
+            throw new IOException(path + " was changed while it was being loaded");
+        }
+    }
+
+    int group() {
+        return StagedVerdicts.groupOf(underWay);
+    }
+
+    <T extends UnderWay> Stream<T> facts(Class<T> kind) {
+        return underWay.stream().filter(kind::isInstance).map(kind::cast);
     }
 
     private String lastLine() {
@@ -153,7 +183,10 @@ record ExportFile(Path path, Origin origin, List<UnderWay> underWay, long keys, 
     private static Header parseHeader(Path path, String line) throws IOException {
         try {
             JsonNode header = JSON.readTree(line);
-            return new Header(origin(path, header), ExportLines.underWay(header.path("underWay")));
+            return new Header(
+                    header.path("landfallExport").asInt(),
+                    origin(path, header),
+                    ExportLines.underWay(header.path("underWay")));
         } catch (JacksonException | InvalidProtocolBufferException _) {
             throw refusal(path, "is damaged in line 1");
         }
@@ -187,6 +220,11 @@ record ExportFile(Path path, Origin origin, List<UnderWay> underWay, long keys, 
     private static final class Digest {
         private final Hasher hasher = Hashing.sha256().newHasher();
         private long lines;
+        private long keys;
+
+        Consumer<ExportedKey> counting(Consumer<ExportedKey> visitor) {
+            return visitor.andThen(_ -> keys++);
+        }
 
         /// Returns the line with its newline.
         String add(String line) {
@@ -196,9 +234,14 @@ record ExportFile(Path path, Origin origin, List<UnderWay> underWay, long keys, 
             return whole;
         }
 
-        ExportFile finish(Path path, Origin origin, List<UnderWay> underWay) {
+        ExportFile finish(Path path, Header header) {
             return new ExportFile(
-                    path, origin, underWay, lines - 1, hasher.hash().toString());
+                    path,
+                    header.format,
+                    header.origin,
+                    header.underWay,
+                    keys,
+                    hasher.hash().toString());
         }
     }
 }

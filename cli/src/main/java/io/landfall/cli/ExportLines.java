@@ -11,7 +11,9 @@ import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.google.protobuf.Message;
 import com.google.protobuf.util.JsonFormat;
+import io.landfall.api.BackupCatalog;
 import io.landfall.api.Entry;
 import io.landfall.api.Part;
 import io.landfall.api.Put;
@@ -20,8 +22,10 @@ import io.landfall.server.process.UnderWay;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
-/// The JSON of an [ExportFile]'s keys, and of what was under way.
+/// The JSON of an [ExportFile]'s keys and pages, and of what was under way.
 final class ExportLines {
     /// No key or value has this, since their quotes are escaped.
     private static final String EXPIRY = ",\"ttl\":\"";
@@ -29,13 +33,20 @@ final class ExportLines {
     private static final ObjectMapper JSON = new ObjectMapper()
             .addMixIn(UnderWay.class, Kinds.class)
             .registerModule(new SimpleModule()
-                    .addSerializer(Part.class, new PartWriter())
-                    .addDeserializer(Part.class, new PartReader()));
+                    .addSerializer(Message.class, new MessageWriter())
+                    .addDeserializer(Part.class, new MessageReader<>(Part.class, Part.getDefaultInstance()))
+                    .addDeserializer(
+                            BackupCatalog.class,
+                            new MessageReader<>(BackupCatalog.class, BackupCatalog.getDefaultInstance())));
 
     @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "kind")
     @JsonSubTypes({
         @JsonSubTypes.Type(name = "group", value = UnderWay.Group.class),
         @JsonSubTypes.Type(name = "staged", value = UnderWay.Staged.class),
+        @JsonSubTypes.Type(name = "standing", value = UnderWay.Standing.class),
+        @JsonSubTypes.Type(name = "binding", value = UnderWay.Binding.class),
+        @JsonSubTypes.Type(name = "horizon", value = UnderWay.Horizon.class),
+        @JsonSubTypes.Type(name = "directory", value = UnderWay.Directory.class),
         @JsonSubTypes.Type(name = "receipt", value = UnderWay.Receipt.class),
         @JsonSubTypes.Type(name = "begun", value = UnderWay.Begun.class),
         @JsonSubTypes.Type(name = "ended", value = UnderWay.Ended.class),
@@ -43,19 +54,27 @@ final class ExportLines {
     })
     private interface Kinds {}
 
-    private static final class PartWriter extends JsonSerializer<Part> {
+    private static final class MessageWriter extends JsonSerializer<Message> {
         @Override
-        public void serialize(Part part, JsonGenerator out, SerializerProvider provider) throws IOException {
-            out.writeRawValue(PRINTER.print(part));
+        public void serialize(Message message, JsonGenerator out, SerializerProvider provider) throws IOException {
+            out.writeRawValue(PRINTER.print(message));
         }
     }
 
-    private static final class PartReader extends JsonDeserializer<Part> {
+    private static final class MessageReader<M extends Message> extends JsonDeserializer<M> {
+        private final Class<M> type;
+        private final M empty;
+
+        MessageReader(Class<M> type, M empty) {
+            this.type = type;
+            this.empty = empty;
+        }
+
         @Override
-        public Part deserialize(JsonParser in, DeserializationContext context) throws IOException {
-            Part.Builder part = Part.newBuilder();
-            JsonFormat.parser().merge(context.readTree(in).toString(), part);
-            return part.build();
+        public M deserialize(JsonParser in, DeserializationContext context) throws IOException {
+            Message.Builder message = empty.toBuilder();
+            JsonFormat.parser().merge(context.readTree(in).toString(), message);
+            return type.cast(message.build());
         }
     }
 
@@ -82,7 +101,27 @@ final class ExportLines {
         return PRINTER.print(part);
     }
 
-    static ExportedKey key(String line) throws IOException {
+    static String of(byte[] records, int group) {
+        return JSON.createObjectNode()
+                .put("group", group)
+                .put("records", records)
+                .toString();
+    }
+
+    /// Passes a line between the first and the last to the visitor of its kind.
+    static void read(String line, Consumer<ExportedKey> keys, ObjIntConsumer<byte[]> pages) throws IOException {
+        if (!line.startsWith("{\"group\":")) {
+            keys.accept(key(line));
+            return;
+        }
+        JsonNode page = JSON.readTree(line);
+        if (!page.path("records").isTextual()) {
+            throw new IOException("a page has no records");
+        }
+        pages.accept(page.path("records").binaryValue(), page.path("group").asInt());
+    }
+
+    private static ExportedKey key(String line) throws IOException {
         Entry.Builder entry = Entry.newBuilder();
         Put.Builder expiry = Put.newBuilder();
         int expiryAt = line.indexOf(EXPIRY);

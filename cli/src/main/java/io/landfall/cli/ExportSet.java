@@ -9,9 +9,11 @@ import io.landfall.server.process.ExportedKey;
 import io.landfall.server.process.StagedVerdicts;
 import io.landfall.server.process.StagedVerdicts.Verdict;
 import io.landfall.server.process.StoppedNode;
+import io.landfall.server.process.UnderWay;
 import io.landfall.server.process.UnderWay.Staged;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -33,6 +35,8 @@ final class ExportSet {
             Comparator.comparingInt(ExportFile.Origin::term).thenComparingLong(ExportFile.Origin::index));
 
     private final Map<String, ExportFile> best = new TreeMap<>();
+    /// Those with outcomes, in an order that does not depend on how they were named.
+    private final List<ExportFile> ledgers;
     /// By cluster, since tickets mean nothing outside theirs.
     private final Map<String, StagedVerdicts> judges = new HashMap<>();
     /// For each file, the collections that its keys add to when they expire.
@@ -45,10 +49,21 @@ final class ExportSet {
     /// @param choice what the operator makes of a transaction that is in doubt, by its ID
     ExportSet(List<Path> paths, Function<String, Verdict> choice) throws IOException {
         this.choice = choice;
+        List<ExportFile> all = new ArrayList<>();
         for (Path path : paths) {
             System.err.println("Checking " + path);
             ExportFile file = ExportFile.read(path, key -> noteAdds(path, key.expiry()));
             judge(file).consider(file.underWay());
+            all.add(file);
+        }
+        ledgers = all.stream()
+                .filter(file -> file.facts(UnderWay.Directory.class).findAny().isPresent())
+                .sorted(Comparator.comparing(ExportFile::sha256))
+                .toList();
+        for (ExportFile file : all) {
+            if (!ledgers.isEmpty()) {
+                requireSameCluster(ledgers.getFirst(), file);
+            }
             if (!file.origin().collection().equals(ExportFile.LEDGER)) {
                 keepIfBest(file);
             }
@@ -61,6 +76,21 @@ final class ExportSet {
         }
     }
 
+    private static void requireSameCluster(ExportFile ledger, ExportFile file) throws IOException {
+        if (ledger.format() != file.format()) {
+            throw differentFormats(ledger, file);
+        }
+        if (!ledger.origin().cluster().equals(file.origin().cluster())) {
+            throw new IOException("%s and %s are from different clusters: name the files of only one"
+                    .formatted(ledger.path(), file.path()));
+        }
+    }
+
+    private static IOException differentFormats(ExportFile one, ExportFile other) {
+        return new IOException("%s and %s have different formats: export both with the same build"
+                .formatted(one.path(), other.path()));
+    }
+
     private void noteAdds(Path path, Put put) {
         for (ExpiryAdd add : put.getOnExpiryList()) {
             addedTo.computeIfAbsent(path, _ -> new TreeSet<>()).add(add.getCollection());
@@ -68,7 +98,9 @@ final class ExportSet {
     }
 
     private void keepIfBest(ExportFile file) throws IOException {
-        ExportFile other = best.get(file.origin().collection());
+        // Groups keep their numbers if the ledger is loaded, so a copy that lacks its name then competes too.
+        String name = ledgers.isEmpty() ? file.origin().collection() : StoppedNode.standInName(file.group());
+        ExportFile other = best.get(name);
         if (other != null && !other.origin().cluster().equals(file.origin().cluster())) {
             throw new IOException("%s and %s are both %s, but from different clusters: name only one"
                     .formatted(other.path(), file.path(), file.origin().collection()));
@@ -81,13 +113,16 @@ final class ExportSet {
                             .formatted(other.path(), file.path(), file.origin().collection()));
         }
         if (other != null && other.underWay().isEmpty() != file.underWay().isEmpty()) {
-            throw new IOException("%s and %s have different formats: export both with the same build"
-                    .formatted(other.path(), file.path()));
+            throw differentFormats(other, file);
         }
-        best.merge(file.origin().collection(), file, BinaryOperator.maxBy(BY_LOG_END));
+        best.merge(name, file, BinaryOperator.maxBy(BY_LOG_END));
     }
 
-    private StagedVerdicts judge(ExportFile file) {
+    List<ExportFile> ledgers() {
+        return ledgers;
+    }
+
+    StagedVerdicts judge(ExportFile file) {
         return judges.computeIfAbsent(file.origin().cluster(), _ -> new StagedVerdicts());
     }
 
@@ -156,9 +191,7 @@ final class ExportSet {
             expiry.getOnExpiryBuilderList().forEach(add -> add.setCollection(realName(add.getCollection(), file)));
             visitor.accept(new ExportedKey(key.entry(), expiry.build()));
         });
-        if (!ExportFile.read(file.path(), keys).equals(file)) {
-            throw new IOException(file.path() + " was changed while it was being loaded");
-        }
+        file.readAgain(keys, (_, _) -> {});
         keys.finish();
     }
 }

@@ -6,7 +6,11 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import io.landfall.api.Entry;
+import io.landfall.api.RestoreStatus;
+import io.landfall.backup.Restore;
 import io.landfall.client.Landfall;
+import io.landfall.local.Admins;
+import io.landfall.server.process.ImportedGroups;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -32,6 +36,7 @@ import picocli.CommandLine.Parameters;
             "Loads CSV or JSON Lines, or the files that `export --to` wrote, and creates their collections.",
             "It checks every file before it loads any, and names bad rows by their lines. Of several exports of one"
                     + " collection it loads the one whose log ends latest.",
+            "With _ledger.jsonl it loads outcomes, partials and settings too, and needs a new cluster.",
             "After a crash or an error, run the same command again: nothing is applied twice."
         },
         footer = {
@@ -72,12 +77,18 @@ final class ImportCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         RowMapping mapping = rows.mapping(dryRun);
         if (mapping == null) {
-            loadExports();
+            ExportSet exports = new ExportSet(paths, doubts::choice);
+            if (exports.ledgers().isEmpty()) {
+                loadKeys(exports);
+            } else {
+                loadCluster(exports);
+            }
             return 0;
         }
         if (doubts.areGiven()) {
             throw new ParameterException(
-                    rows.command.commandLine(), "--in-doubt and --except are for exports, and take no --into");
+                    rows.command.commandLine(),
+                    "--in-doubt, --except and --allow-missing are for exports, and take no --into");
         }
         List<RowFile> files = paths.stream().map(rows::file).toList();
         System.err.println("Checking every row");
@@ -146,8 +157,37 @@ final class ImportCommand implements Callable<Integer> {
         }
     }
 
-    private void loadExports() throws IOException {
-        ExportSet exports = new ExportSet(paths, doubts::choice);
+    private void loadCluster(ExportSet exports) throws IOException {
+        if (overwrite || !again.isEmpty()) {
+            throw new ParameterException(
+                    rows.command.commandLine(),
+                    "--overwrite and --again load only keys: leave out every _ledger.jsonl");
+        }
+        System.err.println("Comparing the outcomes with the collections");
+        ExportedCatalog catalog = new ExportedCatalog(exports);
+        try (ImportedGroups groups = new ImportedGroups(catalog.settings.getLedgerShards())) {
+            ExportedCluster contents = new ExportedCluster(exports, catalog, groups, doubts);
+            RestoreStatus source = contents.source();
+            BackupProgress progress = new BackupProgress();
+            try (RemoteCluster cluster =
+                    new RemoteCluster(new Admins(), connection.cluster.addresses(), connection.deadline, progress)) {
+                boolean isNew = Restore.runImport(cluster, contents, source, progress);
+                for (ExportFile file : exports.files()) {
+                    long keys = contents.keysIn(file);
+                    report(
+                            file.path().toString(),
+                            catalog.nameOf(file.group()),
+                            isNew ? keys : 0,
+                            isNew ? 0 : keys,
+                            "");
+                }
+            }
+        }
+    }
+
+    private void loadKeys(ExportSet exports) throws IOException {
+        System.err.println("landfall: only keys are loaded, so old names can land again."
+                + " For outcomes, partials and revoked tokens, name each _ledger.jsonl that this version exports.");
         for (ExportFile file : exports.files()) {
             StagedWrites.report(exports.verdicts(file));
             if (file.underWay().isEmpty()) {
@@ -170,14 +210,14 @@ final class ImportCommand implements Callable<Integer> {
                 }
             }
             for (ExportFile file : order.filesThatAdd()) {
-                setExpiriesOfCounters(landfall, exports, order, file);
-            }
-            for (ExportFile file : order.filesThatAdd()) {
                 Importer.Target last = loadLast(landfall, exports, order, file);
                 Importer.Target first = Objects.requireNonNull(firstPasses.get(file.path()));
                 last.loaded += first.loaded;
                 last.loadedEarlier += first.loadedEarlier;
                 report(file.path().toString(), last);
+            }
+            for (ExportFile file : order.filesWithCounters()) {
+                setExpiriesOfCounters(landfall, exports, order, file);
             }
         }
     }
@@ -202,8 +242,8 @@ final class ImportCommand implements Callable<Integer> {
         Importer.Target target = importer.into(file.origin().collection(), labelled(exports.digest(file)));
         exports.read(file, key -> {
             switch (order.roleOf(file, key)) {
-                case ADDS_NOTHING -> target.add(key.entry(), key.expiry());
-                case ADDS_AND_IS_ADDED_TO -> target.add(key.entry());
+                case PLAIN -> target.add(key.entry(), key.expiry());
+                case EXPIRING_COUNTER -> target.add(key.entry());
                 case ONLY_ADDS -> {}
             }
         });
@@ -215,7 +255,7 @@ final class ImportCommand implements Callable<Integer> {
             throws IOException {
         Importer importer = importer(landfall, file);
         Importer.Target target = importer.expiriesOf(file.origin().collection(), labelled(exports.digest(file)));
-        order.read(file, ExpiryOrder.Role.ADDS_AND_IS_ADDED_TO, target::add);
+        order.read(file, ExpiryOrder.Role.EXPIRING_COUNTER, target::add);
         importer.finish();
     }
 
@@ -249,19 +289,24 @@ final class ImportCommand implements Callable<Integer> {
     }
 
     private void report(String source, Importer.Target result) {
-        String collection = result.collection;
+        boolean isRepeat = result.loaded == 0 && result.loadedEarlier > 0;
+        String advice = isRepeat ? " To load them once more, use --again." : "";
+        report(source, result.collection, result.loaded, result.loadedEarlier, advice);
+    }
+
+    private void report(String source, String collection, long loaded, long loadedEarlier, String advice) {
         if (connection.json) {
             System.out.println(new ObjectMapper()
                     .createObjectNode()
                     .put("collection", collection)
                     .put("file", source)
-                    .put("keys", result.loaded + result.loadedEarlier)
-                    .put("loaded", result.loaded)
-                    .put("loaded_earlier", result.loadedEarlier));
+                    .put("keys", loaded + loadedEarlier)
+                    .put("loaded", loaded)
+                    .put("loaded_earlier", loadedEarlier));
         } else {
-            System.out.println(collection + ": loaded " + result.loaded + " keys from " + source + "."
-                    + (result.loadedEarlier == 0 ? "" : " An earlier run had loaded " + result.loadedEarlier + ".")
-                    + (result.loaded == 0 && result.loadedEarlier > 0 ? " To load them once more, use --again." : ""));
+            System.out.println(collection + ": loaded " + loaded + " keys from " + source + "."
+                    + (loadedEarlier == 0 ? "" : " An earlier run had loaded " + loadedEarlier + ".")
+                    + advice);
         }
     }
 }

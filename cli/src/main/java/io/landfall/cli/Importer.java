@@ -217,6 +217,10 @@ final class Importer {
         }
     }
 
+    private static boolean wasUndone(Fate fate) {
+        return fate.attempts().stream().anyMatch(attempt -> attempt.getReason() == Reason.UNDONE);
+    }
+
     /// This does not use `transact`, which would decline the name for good if a key exists: the operator may delete
     /// that key, and run the import again.
     private Landing land(String collection, String name, Supplier<Part> attempt) {
@@ -226,6 +230,11 @@ final class Importer {
             Optional<Fate> fate = landfall.fate(name);
             if (fate.filter(Fate::landed).isPresent()) {
                 return Landing.EARLIER;
+            }
+            if (fate.filter(Importer::wasUndone).isPresent()) {
+                throw new IllegalStateException(
+                        "a restore has undone " + name + ", a batch of this import into " + collection
+                                + ". To load all its rows once more, add --again with a new label, and --overwrite");
             }
             if (fate.isEmpty() || fate.get().state() != State.PENDING) {
                 String id = fate.filter(known -> known.state() == State.LOST)

@@ -72,7 +72,8 @@ class ExportFileTest {
     @BeforeEach
     void write(@TempDir Path folder) throws IOException {
         path = folder.resolve("orders.jsonl");
-        var _ = ExportFile.write(path, ORIGIN, UNDER_WAY, KEYS::forEach);
+        var _ = ExportFile.write(
+                path, ORIGIN, UNDER_WAY, KEYS::forEach, pages -> pages.accept(new byte[] {1, 3, 'o', 'n', 'e'}, 7));
         whole = Files.readAllBytes(path);
     }
 
@@ -80,7 +81,7 @@ class ExportFileTest {
     @Test
     void theFormatIsPinned() throws IOException {
         assertThat(Files.readString(path)).startsWith("""
-                {"landfallExport":2,"cluster":"tide","collection":"orders","term":3,"index":120,"revision":57,"underWay":[\
+                {"landfallExport":3,"cluster":"tide","collection":"orders","term":3,"index":120,"revision":57,"underWay":[\
                 {"kind":"group","group":7,"term":3,"index":120},\
                 {"kind":"staged","ticket":{"shard":1,"term":2,"sequence":3},"id":"three","atomic":true,"revoked":false,"part":{"collection":"orders","actions":[{"put":{"key":"c","int":"1"}}]}},\
                 {"kind":"begun","ticket":{"shard":1,"term":2,"sequence":3},"shard":{"kind":"group","group":1,"term":2,"index":9},"collections":[7,8]},\
@@ -89,6 +90,7 @@ class ExportFileTest {
                 {"kind":"receipt","ticket":{"shard":1,"term":2,"sequence":3},"committed":true}]}
                 {"key":"a","revision":"1","int":"0","transaction":"one"}
                 {"key":"b","revision":"57","text":"Zürich\\n","transaction":"two","ttl":"1.500s","onExpiry":[{"collection":"c","key":",\\"ttl\\":\\"","delta":"2"}]}
+                {"group":7,"records":"AQNvbmU="}
                 {"keys":2,"sha256":""");
         List<ExportedKey> read = new ArrayList<>();
         assertThat(ExportFile.read(path, read::add).underWay()).isEqualTo(UNDER_WAY);
@@ -130,8 +132,8 @@ class ExportFileTest {
         String text = Files.readString(path);
         Files.writeString(path, text.substring(text.indexOf('\n') + 1));
         assertRefused(Files.readAllBytes(path), ".* is not a file that `landfall export --to` wrote.*");
-        Files.writeString(path, text.replace("Export\":2", "Export\":3"));
-        assertRefused(Files.readAllBytes(path), ".* has format 3.* run the version that wrote it");
+        Files.writeString(path, text.replace("Export\":3", "Export\":4"));
+        assertRefused(Files.readAllBytes(path), ".* has format 4.* run the version that wrote it");
     }
 
     private void assertRefused(byte[] content, String pattern) throws IOException {

@@ -5,7 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.landfall.api.Entry;
 import io.landfall.client.Draft;
+import io.landfall.core.model.Action;
+import io.landfall.core.model.Part;
+import io.landfall.core.model.PartState;
+import io.landfall.core.model.Reason;
 import io.landfall.core.model.Ticket;
+import io.landfall.core.model.Value;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Encoder;
 import io.landfall.server.process.ExportedKey;
 import io.landfall.server.process.StagedVerdicts.Verdict;
 import io.landfall.server.process.UnderWay;
@@ -139,6 +146,47 @@ class ExportSetTest {
     }
 
     @Test
+    void ofTwoAttemptsOfOneNameOnlyTheLaterLands() throws IOException {
+        copy(A, 1, DEBIT);
+        copy(B, 1, new Staged(new Ticket(1, 2, 0), "transfer~2", true, false, CREDIT.part()));
+        doubts.usual = Verdict.LANDS;
+
+        assertLoads(List.of("k=10", "k=13"), Verdict.LEFT_OUT, Verdict.LANDS);
+    }
+
+    @Test
+    void aRevokedPartOfACommitLandsUnlessARivalForItsKeyDoes() throws IOException {
+        Ticket other = new Ticket(1, 1, 41);
+        Staged revoked = new Staged(TICKET, "transfer", false, true, DEBIT.part());
+        copy(B, 1, new Receipt(TICKET, true), new Receipt(other, true));
+
+        copy(
+                A,
+                1,
+                revoked,
+                writes(TICKET, "k"),
+                staged(other, "rival", false, new Draft().put("a", "z", 1)),
+                writes(other, "z"));
+        assertLoads(List.of("k=7", "z=1", "k=10"), Verdict.LANDS, Verdict.LANDS);
+
+        copy(
+                A,
+                2,
+                revoked,
+                writes(TICKET, "k"),
+                staged(other, "rival", false, new Draft().put("a", "k", 1)),
+                writes(other, "k"));
+        assertLoads(List.of("k=1", "k=10"), Verdict.LEFT_OUT, Verdict.LANDS);
+    }
+
+    private static UnderWay writes(Ticket ticket, String key) {
+        Encoder body = new Encoder();
+        var touch = new Part.Touch(Bytes.of(key), 5, new Action.Put(new Value.Int(1)));
+        new Part(Part.UNCHECKED, List.of(touch)).write(body);
+        return UnderWay.Standing.of(ticket, new PartState.Dropped(Reason.UNDONE, Bytes.EMPTY, body.toArray()));
+    }
+
+    @Test
     void partsApplyInTheirOrderAndNewKeysFindTheirPlaces() throws IOException {
         copy(
                 A,
@@ -189,7 +237,8 @@ class ExportSetTest {
                         folder.resolve(paths.size() + ".jsonl"),
                         new ExportFile.Origin(cluster, name, term, 9, 5),
                         facts,
-                        keys::forEach)
+                        keys::forEach,
+                        _ -> {})
                 .path());
     }
 

@@ -63,7 +63,8 @@ class WindowsFilesTest {
                 file,
                 new ExportFile.Origin("tide", "orders", 1, 1, 1),
                 List.of(),
-                each -> each.accept(new ExportedKey(entry)));
+                each -> each.accept(new ExportedKey(entry)),
+                _ -> {});
         assertSameOrNamed(file, () -> ExportFile.read(file, _ -> {}));
     }
 

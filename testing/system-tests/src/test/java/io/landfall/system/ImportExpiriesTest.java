@@ -70,6 +70,30 @@ class ImportExpiriesTest {
         assertThat(values("holds")).isEmpty();
     }
 
+    @Test
+    void aCounterOutlastsTheWaitForItsHolds(@TempDir Path to) throws IOException {
+        Path quotas = export(
+                to,
+                "quotas",
+                "{\"key\":\"counter\",\"int\":\"8\",\"ttl\":\"0.5s\"}",
+                "{\"key\":\"lasting\",\"int\":\"1\"}",
+                "{\"key\":\"later\",\"int\":\"1\",\"ttl\":\"1s\"}");
+        Path seats = export(to, "seats", expiring("hold", 2, AT_ONCE, "quotas", "counter", 2));
+        List.of("quotas", "seats").forEach(landfall::createCollection);
+
+        cluster.setFaults(stall("seats", COMMIT));
+        try (Command slow =
+                Command.start("import", quotas, seats, "--cluster", cluster.addresses(), "--deadline", "90s")) {
+            Await.until(
+                    "a key with more time than the counter has lapsed",
+                    () -> values("quotas").containsKey("lasting")
+                            && !values("quotas").containsKey("later"));
+            assertThat(values("quotas")).containsEntry("counter", 8L);
+            cluster.heal();
+            var _ = slow.finish().succeeded();
+        }
+    }
+
     private Map<String, Long> values(String collection) {
         return landfall.scan(collection, "").collect(Collectors.toMap(Entry::getKey, Entry::getInt));
     }

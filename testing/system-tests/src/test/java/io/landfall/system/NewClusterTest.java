@@ -11,7 +11,6 @@ import io.landfall.api.Change;
 import io.landfall.api.Collection;
 import io.landfall.api.Entry;
 import io.landfall.client.Draft;
-import io.landfall.client.Fate;
 import io.landfall.client.Landfall;
 import io.landfall.client.LandfallException;
 import io.landfall.client.Outcome;
@@ -23,7 +22,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -208,17 +206,6 @@ class NewClusterTest {
     void aValueThatFillsAWholeTransactionIsLoaded() {
         runImport(List.of(file(CURRENT, "huge"))).succeeded();
         assertThat(values(landfall, "huge")).hasSize(3).isEqualTo(confirmed.get("huge"));
-    }
-
-    @Test
-    void aNameThatHadLandedIsStillKnown() throws IOException {
-        runImport(List.of(file(CURRENT, "huge"), file(CURRENT, "_ledger"))).succeeded();
-        assertThat(landfall.read("huge", "b").getRevision()).isPositive();
-        Optional<Fate> ofItsWriter = landfall.fate("h");
-
-        KnownIssue.stillBreaks(
-                "An import forgets outcomes",
-                () -> assertThat(ofItsWriter).get().matches(Fate::landed));
     }
 
     private static Path file(int node, String collection) {

@@ -345,7 +345,8 @@ class StoredDataTest {
         long revision = Http.json(lines.getFirst()).get("revision").asLong();
         assertThat(revision).isEqualTo(model.revision());
         List<Entry> entries = new ArrayList<>();
-        for (String line : lines.subList(1, lines.size() - 1)) {
+        for (String line :
+                lines.subList(1, 1 + Http.json(lines.getLast()).get("keys").asInt())) {
             Entry.Builder entry = Entry.newBuilder();
             JsonFormat.parser().merge(line, entry);
             entries.add(entry.build());

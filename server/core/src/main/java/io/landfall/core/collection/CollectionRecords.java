@@ -25,6 +25,11 @@ public final class CollectionRecords {
         state.value().write(out.bytes(key).number(state.revision()).bytes(state.transaction()));
     }
 
+    /// The key of a timer that is set at that reading of its collection's clock.
+    public static Bytes timerRow(Bytes key, Timer timer, long clockMillis) {
+        return Timer.row(clockMillis + TimerClock.spanMillis(timer), key);
+    }
+
     public static void forEachKey(Decoder in, BiConsumer<Bytes, KeyState> visitor) {
         while (in.hasMore()) {
             visitor.accept(in.bytes(), new KeyState(in.number(), in.bytes(), Value.read(in)));

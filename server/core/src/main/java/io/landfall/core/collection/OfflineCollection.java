@@ -4,13 +4,16 @@ import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.model.KeyState;
 import io.landfall.core.model.PartState;
+import io.landfall.core.model.Reason;
 import io.landfall.core.model.Ticket;
 import io.landfall.core.model.Timer;
 import io.landfall.core.model.TransactionHeader;
 import io.landfall.core.runtime.GroupRows;
 import io.landfall.core.runtime.OfflineReplica;
+import io.landfall.core.runtime.RevisionAges;
 import io.landfall.core.runtime.SizeLimits;
 import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Encoder;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +21,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /// A member's copy of a collection, outside any cluster.
 public final class OfflineCollection extends OfflineReplica<CollectionReplica> {
@@ -85,6 +89,47 @@ public final class OfflineCollection extends OfflineReplica<CollectionReplica> {
                         open.getValue().body(),
                         open.getValue().revoked()))
                 .toList();
+    }
+
+    /// Gives pages of a revision and the ID that wrote it, for each that the changes or the keys still know. An empty
+    /// ID means that some up to that revision are not known.
+    public static void writers(GroupRows.View rows, Consumer<byte[]> visitor) {
+        Encoder page = new Encoder();
+        ObjLongConsumer<Bytes> add = (id, revision) -> {
+            if (page.size() >= SizeLimits.USUAL.fullBytes()) {
+                visitor.accept(page.toArray());
+                page.clear();
+            }
+            page.number(revision).bytes(id);
+        };
+        var holes = SavedChanges.forEach(rows, change -> add.accept(change.transaction(), change.revision()));
+        long unlisted = holes.isEmpty()
+                ? new RevisionAges(rows).prunedThrough()
+                : holes.getLast().last();
+        if (unlisted > 0) {
+            add.accept(Bytes.EMPTY, unlisted);
+            rows.scan(GroupRows.Table.KEYS, new byte[0], (key, row) -> {
+                KeyState state = KeyRows.state(new Bytes(key), row);
+                if (state.revision() <= unlisted) {
+                    add.accept(state.transaction(), state.revision());
+                }
+                return true;
+            });
+        }
+        visitor.accept(page.toArray());
+    }
+
+    /// For each recent ticket, how its part has ended here, or ends if it never lands.
+    public SortedMap<Ticket, PartState> standings() {
+        SortedMap<Ticket, PartState> ends = new TreeMap<>();
+        replica.receipts().forEach(ends::put);
+        replica.openParts()
+                .forEach((ticket, part) -> ends.put(
+                        ticket,
+                        part.overtakenAt() instanceof Bytes key
+                                ? new PartState.Dropped(Reason.OVERTAKEN, key, part.body())
+                                : new PartState.Dropped(Reason.UNDONE, Bytes.EMPTY, part.body())));
+        return ends;
     }
 
     /// For each recent ticket whose end has reached this copy, whether that was a COMMIT.

@@ -29,6 +29,11 @@ public final class OfflineDirectory {
         }
     }
 
+    /// Its last events may never have committed.
+    public Catalog after(Catalog founded) {
+        return founded.with(history.from(0));
+    }
+
     /// The last entries may never have committed, and a later leader may have given their IDs to other names. But a
     /// birth is recorded only after the group has had a leader, so its creation has committed.
     public List<Catalog.Group> bornGroups() {

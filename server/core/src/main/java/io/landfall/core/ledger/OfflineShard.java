@@ -1,12 +1,17 @@
 package io.landfall.core.ledger;
 
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.message.ToGroup;
 import io.landfall.core.model.Ticket;
 import io.landfall.core.model.TransactionId;
 import io.landfall.core.model.TransactionOutcome;
 import io.landfall.core.runtime.GroupRows;
 import io.landfall.core.runtime.OfflineReplica;
+import io.landfall.core.runtime.SizeLimits;
 import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Encoder;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /// A member's copy of a ledger shard, outside any cluster.
@@ -21,6 +26,29 @@ public final class OfflineShard extends OfflineReplica<LedgerReplica> {
 
     public Map<Ticket, BeginRecord> open() {
         return replica.open();
+    }
+
+    public static byte[] encode(BeginRecord begin) {
+        Encoder out = new Encoder();
+        begin.write(out);
+        return out.toArray();
+    }
+
+    public long horizonMillis() {
+        return replica.expired().horizonMillis();
+    }
+
+    /// Gives its rows as [LedgerRecords].
+    ///
+    /// @param rows after a [#save]
+    public static void pages(GroupRows.View rows, Consumer<byte[]> visitor) {
+        Bytes next = Bytes.EMPTY;
+        do {
+            var page =
+                    (ToGateway.Records) LedgerRecords.rows(rows, new ToGroup.CopyRows(next, false), SizeLimits.USUAL);
+            visitor.accept(page.records());
+            next = page.next();
+        } while (!next.isEmpty());
     }
 
     /// @param rows after a [#save]

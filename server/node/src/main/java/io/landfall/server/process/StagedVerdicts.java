@@ -1,11 +1,16 @@
 package io.landfall.server.process;
 
+import io.landfall.core.model.Action;
+import io.landfall.core.model.Part;
+import io.landfall.core.model.PartState;
 import io.landfall.core.model.Ticket;
+import io.landfall.core.wire.Bytes;
 import io.landfall.server.process.UnderWay.Begun;
 import io.landfall.server.process.UnderWay.Ended;
 import io.landfall.server.process.UnderWay.Group;
 import io.landfall.server.process.UnderWay.Receipt;
 import io.landfall.server.process.UnderWay.Staged;
+import io.landfall.server.process.UnderWay.Standing;
 import io.landfall.server.process.UnderWay.Unknown;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,7 +32,7 @@ public final class StagedVerdicts {
         IN_DOUBT
     }
 
-    private static final Comparator<Group> BY_LOG_END =
+    public static final Comparator<Group> BY_LOG_END =
             Comparator.comparingInt(Group::term).thenComparingLong(Group::index);
 
     private record LedgerView(Group shard, UnderWay fact) {}
@@ -36,8 +41,9 @@ public final class StagedVerdicts {
     private final Set<Ticket> committed = new HashSet<>();
     private final Set<Ticket> refused = new HashSet<>();
     private final Map<Ticket, Set<Integer>> stagedIn = new HashMap<>();
-    /// An ID whose BEGIN was lost can run again. Only its last ticket can land.
-    private final Map<String, Ticket> lastTickets = new HashMap<>();
+    private final Set<Ticket> ruledOut = new HashSet<>();
+    /// By name. It runs again only after a loss, or if its BEGIN was lost, so only its last ticket can land.
+    private final Map<Bytes, Ticket> lastTickets = new HashMap<>();
     private final Map<Ticket, LedgerView> ledger = new HashMap<>();
     private final Map<Integer, Group> newestCopies = new HashMap<>();
 
@@ -50,7 +56,7 @@ public final class StagedVerdicts {
                 case Begun begun -> consider(begun.ticket(), begun.shard(), fact);
                 case Ended ended -> consider(ended.ticket(), ended.shard(), fact);
                 case Unknown unknown -> consider(unknown.ticket(), unknown.shard(), fact);
-                case Receipt _, Staged _ -> {}
+                case Receipt _, Staged _, Standing _, UnderWay.Binding _, UnderWay.Horizon _, UnderWay.Directory _ -> {}
             }
         }
     }
@@ -68,11 +74,16 @@ public final class StagedVerdicts {
         for (UnderWay fact : copy) {
             if (fact instanceof Staged part) {
                 stagedIn.computeIfAbsent(part.ticket(), _ -> new HashSet<>()).add(group);
-                lastTickets.merge(part.id(), part.ticket(), BinaryOperator.maxBy(Ticket::compareTo));
+                lastTickets.merge(part.parsedId().name(), part.ticket(), BinaryOperator.maxBy(Ticket::compareTo));
             } else if (fact instanceof Receipt receipt && !receipt.committed()) {
                 refused.add(receipt.ticket());
             }
         }
+    }
+
+    /// The collections show that something has taken the place of this ticket's staged parts.
+    public void ruleOut(Ticket ticket) {
+        ruledOut.add(ticket);
     }
 
     /// -1 for a file of format 1.
@@ -87,16 +98,62 @@ public final class StagedVerdicts {
         Map<Staged, Verdict> verdicts = new LinkedHashMap<>();
         for (UnderWay fact : copy) {
             if (fact instanceof Staged part && part.part().getActionsCount() > 0) {
-                verdicts.put(part, of(part, groupOf(copy), revision));
+                boolean givesWay = part.revoked() && !isRecorded(part.ticket()) && hasRival(part, copy, revision);
+                verdicts.put(part, givesWay ? Verdict.LEFT_OUT : of(part, groupOf(copy), revision));
             }
         }
         return verdicts;
     }
 
-    private Verdict of(Staged part, int group, long revision) {
+    private boolean isRecorded(Ticket ticket) {
+        return ledger.get(ticket) instanceof LedgerView view && view.fact instanceof Ended;
+    }
+
+    /// Whether a part that may land would overtake the revoked one. Without their checks, any might.
+    private boolean hasRival(Staged revoked, List<UnderWay> copy, long revision) {
+        Map<Ticket, Part> bodies = new HashMap<>();
+        for (UnderWay fact : copy) {
+            if (fact instanceof Standing part
+                    && part.decoded() instanceof PartState.Dropped dropped
+                    && dropped.bodyBytes() > 0) {
+                bodies.put(part.ticket(), Part.decode(dropped.body()));
+            }
+        }
+        Part own = bodies.get(revoked.ticket());
+        return copy.stream()
+                .anyMatch(fact -> fact instanceof Staged other
+                        && !other.equals(revoked)
+                        && of(other, groupOf(copy), revision) != Verdict.LEFT_OUT
+                        && (own == null
+                                || !(bodies.get(other.ticket()) instanceof Part rival)
+                                || conflict(own, rival)));
+    }
+
+    /// It does not know the keys' values, so it takes any bound of an add for a conflict.
+    private static boolean conflict(Part one, Part other) {
+        if (one.revision() != Part.UNCHECKED || other.revision() != Part.UNCHECKED) {
+            return true;
+        }
+        Map<Bytes, Part.Touch> touches = new HashMap<>();
+        one.touches().forEach(touch -> touches.put(touch.key(), touch));
+        return other.touches().stream()
+                .anyMatch(touch -> touches.get(touch.key()) instanceof Part.Touch own
+                        && (own.writes() || touch.writes())
+                        && !(isFreeAdd(own) && isFreeAdd(touch)));
+    }
+
+    private static boolean isFreeAdd(Part.Touch touch) {
+        return !touch.checks()
+                && touch.action() instanceof Action.Add add
+                && add.min() == Long.MIN_VALUE
+                && add.max() == Long.MAX_VALUE;
+    }
+
+    /// By its own transaction alone.
+    public Verdict of(Staged part, int group, long revision) {
         Ticket ticket = part.ticket();
         LedgerView view = ledger.get(ticket);
-        if (!ticket.equals(lastTickets.get(part.id()))) {
+        if (!ticket.equals(lastTickets.get(part.parsedId().name()))) {
             return Verdict.LEFT_OUT;
         }
         if (view != null
@@ -105,7 +162,10 @@ public final class StagedVerdicts {
             // The outcome is that of the ID, so a revision that the copy has passed is another ticket's.
             return ended.revisions().getOrDefault(group, 0L) > revision ? Verdict.LANDS : Verdict.LEFT_OUT;
         }
-        if (committed.contains(ticket) && !part.revoked()) {
+        if (ruledOut.contains(ticket)) {
+            return Verdict.LEFT_OUT;
+        }
+        if (committed.contains(ticket)) {
             return Verdict.LANDS;
         }
         if (!part.atomic() || refused.contains(ticket)) {

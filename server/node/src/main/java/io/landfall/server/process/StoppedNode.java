@@ -7,7 +7,6 @@ import io.landfall.core.directory.Catalog;
 import io.landfall.core.directory.OfflineDirectory;
 import io.landfall.core.ledger.BeginRecord;
 import io.landfall.core.ledger.OfflineShard;
-import io.landfall.core.model.PartState;
 import io.landfall.core.model.Ticket;
 import io.landfall.core.model.Timer;
 import io.landfall.core.model.TransactionOutcome;
@@ -17,6 +16,7 @@ import io.landfall.core.wire.Bytes;
 import io.landfall.replication.log.FileSharedLog;
 import io.landfall.replication.log.SharedLog;
 import io.landfall.replication.member.LogReplay;
+import io.landfall.server.calls.BackupCalls;
 import io.landfall.server.calls.OutcomeMapper;
 import io.landfall.server.calls.ResponseMapper;
 import io.landfall.server.catalog.CatalogCache;
@@ -34,10 +34,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 
 /// Reads collections from the folder of a stopped node, for a new cluster.
@@ -86,7 +87,13 @@ public final class StoppedNode implements AutoCloseable {
                 shard(open.ticket().shard()).ifPresent(shard -> found.add(askLedger(shard, open)));
             }
             rows.receipts().forEach((ticket, committed) -> found.add(new UnderWay.Receipt(ticket, committed)));
+            rows.standings().forEach((ticket, state) -> found.add(UnderWay.Standing.of(ticket, state)));
             return found;
+        }
+
+        /// Gives pages of [OfflineCollection#writers], each with the group.
+        public void writers(ObjIntConsumer<byte[]> visitor) {
+            pages(group, OfflineCollection::writers, visitor);
         }
 
         /// Whether the member once held later entries that cannot be read now.
@@ -113,6 +120,8 @@ public final class StoppedNode implements AutoCloseable {
         }
     }
 
+    private static final String STAND_IN = "unnamed-group-";
+
     private final DataFolder folder;
     private final NodeIdentity identity;
     private final LogReplay replay = new LogReplay();
@@ -124,6 +133,7 @@ public final class StoppedNode implements AutoCloseable {
     private final Map<String, Copy> unnamed = new TreeMap<>();
     private final Map<Integer, Optional<OfflineShard>> shards = new HashMap<>();
     private final Catalog catalog;
+    private final OfflineDirectory directory;
 
     private StoppedNode(DataFolder folder, Path scratch) throws IOException {
         this.folder = folder;
@@ -135,6 +145,8 @@ public final class StoppedNode implements AutoCloseable {
         salvage(CatalogCache.ROWS);
         salvage(Catalog.DIRECTORY);
         catalog = CatalogCache.saved(identity, store);
+        directory = store.readNow(Catalog.DIRECTORY, rows -> new OfflineDirectory(StoredRows.view(rows)));
+        replay.forEachEntry(Catalog.DIRECTORY, (index, _, entry) -> directory.apply(index, entry));
         findNames();
     }
 
@@ -142,9 +154,6 @@ public final class StoppedNode implements AutoCloseable {
     /// that it does not name. Those are named by the directory's log if that is here, and else after their group.
     private void findNames() {
         catalog.collections().forEach(group -> names.put(group.id(), group.name()));
-        OfflineDirectory directory =
-                store.readNow(Catalog.DIRECTORY, rows -> new OfflineDirectory(StoredRows.view(rows)));
-        replay.forEachEntry(Catalog.DIRECTORY, (index, _, entry) -> directory.apply(index, entry));
         for (Catalog.Group group : directory.bornGroups()) {
             if (catalog.isCollection(group.id())) {
                 names.putIfAbsent(group.id(), group.name());
@@ -173,26 +182,57 @@ public final class StoppedNode implements AutoCloseable {
 
     /// What a collection is called by a folder that lacks its name.
     public static String standInName(int group) {
-        return "unnamed-group-" + group;
+        return STAND_IN + group;
+    }
+
+    /// The opposite of [#standInName].
+    public static int groupOfStandIn(String name) {
+        if (!name.startsWith(STAND_IN)) {
+            throw new IllegalArgumentException(
+                    "no file knows the collection " + name + ": name every file of every node's export");
+        }
+        return Integer.parseInt(name.substring(STAND_IN.length()));
     }
 
     private String nameOf(int group) {
         return names.getOrDefault(group, standInName(group));
     }
 
-    /// The shards of the ledger that it holds, and their open tickets. Other folders may have the parts of those.
+    /// Its catalog, the shards that it holds, and their open tickets. Other folders may have the parts of those.
     public List<UnderWay> ledger() {
+        Catalog logged = directory.after(ClusterIdentity.of(identity).firstCatalog());
+        Catalog newest = logged.version() > catalog.version() ? logged : catalog;
         List<UnderWay> found = new ArrayList<>();
+        found.add(new UnderWay.Directory(newest.version(), BackupCalls.describe(newest, cluster())));
         for (int group = 1; !catalog.isCollection(group); group++) {
             OfflineShard shard = shard(group).orElse(null);
             if (shard != null) {
                 var end = new UnderWay.Group(group, shard.term(), shard.index());
                 found.add(end);
-                new TreeMap<>(shard.open())
-                        .forEach((ticket, begin) -> found.add(new UnderWay.Begun(ticket, end, begin.collections())));
+                found.add(new UnderWay.Horizon(group, shard.horizonMillis()));
+                new TreeMap<>(shard.open()).forEach((ticket, begin) -> {
+                    found.add(new UnderWay.Begun(ticket, end, begin.collections()));
+                    found.add(UnderWay.Binding.of(ticket, begin));
+                });
             }
         }
         return found;
+    }
+
+    /// Gives pages of the rows of the shards that it holds, each with its shard.
+    public void outcomes(ObjIntConsumer<byte[]> visitor) {
+        for (int group = 1; !catalog.isCollection(group); group++) {
+            if (shard(group).isPresent()) {
+                pages(group, OfflineShard::pages, visitor);
+            }
+        }
+    }
+
+    private void pages(int group, BiConsumer<GroupRows.View, Consumer<byte[]>> reader, ObjIntConsumer<byte[]> visitor) {
+        var _ = store.readNow(group, rows -> {
+            reader.accept(StoredRows.view(rows), page -> visitor.accept(page, group));
+            return true;
+        });
     }
 
     private UnderWay askLedger(OfflineShard shard, OfflineCollection.Open part) {
@@ -204,16 +244,7 @@ public final class StoppedNode implements AutoCloseable {
         }
         return store.readNow(ticket.shard(), rows -> {
             TransactionOutcome outcome = OfflineShard.outcome(part.header().id(), StoredRows.view(rows));
-            if (outcome == null) {
-                return new UnderWay.Unknown(ticket, end);
-            }
-            SortedMap<Integer, Long> revisions = new TreeMap<>();
-            for (TransactionOutcome.Share share : outcome.parts()) {
-                if (share.partState() instanceof PartState.Committed(long revision)) {
-                    revisions.put(share.collection(), revision);
-                }
-            }
-            return new UnderWay.Ended(ticket, end, revisions);
+            return outcome == null ? new UnderWay.Unknown(ticket, end) : UnderWay.Ended.of(ticket, end, outcome);
         });
     }
 

@@ -1,17 +1,65 @@
 package io.landfall.server.process;
 
+import io.landfall.api.BackupCatalog;
 import io.landfall.api.Part;
+import io.landfall.core.ledger.BeginRecord;
+import io.landfall.core.ledger.OfflineShard;
+import io.landfall.core.model.PartState;
 import io.landfall.core.model.Ticket;
+import io.landfall.core.model.TransactionId;
+import io.landfall.core.model.TransactionOutcome;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import java.util.Base64;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.TreeMap;
 
-/// What a stopped node knows of the transactions that were under way. No one copy can tell how they ended.
+/// What a stopped node knows beside its rows, above all of the transactions that were under way. No one copy can tell
+/// how they ended.
 public sealed interface UnderWay {
     /// The file speaks for the whole of a group's copy, whose log ended here. So a ticket that it lacks is not open.
     record Group(int group, int term, long index) implements UnderWay {}
 
     /// A part that has not landed in this copy of its collection.
-    record Staged(Ticket ticket, String id, boolean atomic, boolean revoked, Part part) implements UnderWay {}
+    record Staged(Ticket ticket, String id, boolean atomic, boolean revoked, Part part) implements UnderWay {
+        public TransactionId parsedId() {
+            return TransactionId.parse(Bytes.of(id));
+        }
+    }
+
+    /// How the ticket's part has ended in this copy of its collection, or ends if it never lands.
+    ///
+    /// @param state a [PartState] in Base64
+    record Standing(Ticket ticket, String state) implements UnderWay {
+        public static Standing of(Ticket ticket, PartState state) {
+            Encoder out = new Encoder();
+            state.write(out);
+            return new Standing(ticket, Base64.getEncoder().encodeToString(out.toArray()));
+        }
+
+        public PartState decoded() {
+            return PartState.read(new Decoder(Base64.getDecoder().decode(state)));
+        }
+    }
+
+    /// All that BEGIN has recorded of a ticket that is [Begun], in Base64.
+    record Binding(Ticket ticket, String begin) implements UnderWay {
+        public static Binding of(Ticket ticket, BeginRecord begin) {
+            return new Binding(ticket, Base64.getEncoder().encodeToString(OfflineShard.encode(begin)));
+        }
+
+        public byte[] decoded() {
+            return Base64.getDecoder().decode(begin);
+        }
+    }
+
+    /// The shard's names with an earlier time have expired.
+    record Horizon(int shard, long millis) implements UnderWay {}
+
+    /// The cluster's collections and settings, as of that many of the directory's events.
+    record Directory(int version, BackupCatalog catalog) implements UnderWay {}
 
     /// How the ticket's part ended in this copy of its collection.
     record Receipt(Ticket ticket, boolean committed) implements UnderWay {}
@@ -22,7 +70,17 @@ public sealed interface UnderWay {
     /// A copy of the ticket's shard has an outcome for its ID.
     ///
     /// @param revisions of the parts that landed, by group
-    record Ended(Ticket ticket, Group shard, SortedMap<Integer, Long> revisions) implements UnderWay {}
+    record Ended(Ticket ticket, Group shard, SortedMap<Integer, Long> revisions) implements UnderWay {
+        public static Ended of(Ticket ticket, Group shard, TransactionOutcome outcome) {
+            SortedMap<Integer, Long> revisions = new TreeMap<>();
+            for (TransactionOutcome.Share share : outcome.parts()) {
+                if (share.partState() instanceof PartState.Committed(long revision)) {
+                    revisions.put(share.collection(), revision);
+                }
+            }
+            return new Ended(ticket, shard, revisions);
+        }
+    }
 
     /// A copy of the ticket's shard has neither.
     record Unknown(Ticket ticket, Group shard) implements UnderWay {}

@@ -1,0 +1,74 @@
+package io.landfall.cli;
+
+import io.landfall.server.process.ImportedGroups;
+import io.landfall.server.process.StagedVerdicts.Verdict;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/// Tells the operator what a cluster's exports lack, and stops the import unless that has been accepted.
+final class ImportGaps implements ImportedGroups.Gaps {
+    private final DoubtOptions doubts;
+    private final ExportedCatalog catalog;
+    /// A lost shard may leave millions in doubt, so only the first is kept, and those that the operator has named.
+    private final Set<String> inDoubt = new HashSet<>();
+
+    private boolean lacksAnything;
+
+    ImportGaps(DoubtOptions doubts, ExportedCatalog catalog) {
+        this.doubts = doubts;
+        this.catalog = catalog;
+    }
+
+    void lacksCollection(int group) {
+        lacksAnything = true;
+        say("no file has the collection " + catalog.nameOf(group) + ", so its keys are missing.");
+    }
+
+    void lacksShard(int shard) {
+        lacksAnything = true;
+        say("no file has shard " + shard + " of the ledger, so its outcomes and partials are missing.");
+    }
+
+    @Override
+    public void lacksParts(String id, List<Integer> collections, boolean isPartial) {
+        lacksAnything = true;
+        say("'" + id + "' has landed, but is missing from " + names(collections)
+                + (isPartial ? ". It becomes an open partial." : ". It becomes lost, as UNDONE."));
+    }
+
+    @Override
+    public boolean isWhole(String id, List<Integer> collections) {
+        if (inDoubt.isEmpty() || doubts.exceptions.contains(id)) {
+            inDoubt.add(id);
+        }
+        Verdict choice = doubts.choice(id);
+        String fate = switch (choice) {
+            case LANDS -> "counts as committed.";
+            case LEFT_OUT -> "becomes an open partial.";
+            case IN_DOUBT -> "is in doubt: no copy of the ledger says whether it had other parts.";
+        };
+        say("'" + id + "' has landed in " + names(collections) + ", and " + fate);
+        return choice == Verdict.LANDS;
+    }
+
+    /// @param staged the IDs of the staged parts that are in doubt
+    void requireChoices(Set<String> staged) throws IOException {
+        inDoubt.addAll(staged);
+        doubts.requireChoiceFor(inDoubt);
+        if (lacksAnything && !doubts.allowsMissing) {
+            throw new IOException("nothing was loaded, because of what is missing above."
+                    + " Name every file of every node's export. If it is still missing, add --allow-missing");
+        }
+    }
+
+    private String names(List<Integer> collections) {
+        return collections.stream().map(catalog::nameOf).collect(Collectors.joining(", "));
+    }
+
+    private static void say(String sentence) {
+        System.err.println(Words.printable("landfall: " + sentence));
+    }
+}

@@ -1,0 +1,275 @@
+package io.landfall.system;
+
+import static io.landfall.api.Faults.Stall.Step.COMMIT;
+import static io.landfall.api.PartOutcome.State.LANDED;
+import static io.landfall.api.PartOutcome.State.STAGED;
+import static io.landfall.system.Command.landfall;
+import static io.landfall.system.TestCluster.stall;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.api.BackupCatalog;
+import io.landfall.api.BackupRequest;
+import io.landfall.api.Entry;
+import io.landfall.api.Faults;
+import io.landfall.api.PartOutcome;
+import io.landfall.api.Reason;
+import io.landfall.api.RevokeRequest;
+import io.landfall.api.Transaction;
+import io.landfall.client.Draft;
+import io.landfall.client.Fate;
+import io.landfall.client.Landfall;
+import io.landfall.client.Outcome;
+import io.landfall.local.Admins;
+import io.landfall.local.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// One cluster is exported twice, so a file of the early export stands for a copy that lags. Each transaction of
+/// `landed` puts its own name into its collections.
+@SuppressWarnings("NullAway.Init")
+class ImportOutcomesTest {
+    private static final List<String> COLLECTIONS = List.of("a", "b");
+    /// Any three nodes have every confirmed write between them.
+    private static final List<Integer> SURVIVORS = List.of(0, 2, 3);
+    private static final String TOKEN = "0123456789abcdef";
+
+    @TempDir
+    static Path rescue;
+
+    private static final List<Transaction> landed = new ArrayList<>();
+    private static final Map<String, io.landfall.api.Fate> fates = new LinkedHashMap<>();
+    private static List<Entry> keysOfA;
+    private static BackupCatalog settings;
+
+    private LocalCluster fresh;
+    private Landfall client;
+
+    @BeforeAll
+    static void exportTwice(@TempDir Path folder) throws IOException {
+        LocalCluster old = LocalCluster.up(folder.resolve("old"), TestCluster.settings(5));
+        try (Landfall client = connect(old);
+                Admins admins = new Admins()) {
+            COLLECTIONS.forEach(client::createCollection);
+            Random random = new Random(1);
+            transfer(client, "early", random);
+            export(old, "early");
+            old.up();
+            transfer(client, "late", random);
+            Files.writeString(rescue.resolve("prices.csv"), "key,int\nprice,7\n");
+            importPrices(old).succeeded();
+            leaveAPartial(old, client);
+            var _ = client.decline("declined", "sold out");
+            var _ = client.resolve("lost");
+            var _ = admins.at(old.node(0).api())
+                    .revoke(RevokeRequest.newBuilder().setTokenId(TOKEN).build());
+            landfall("retention", "--changes", "30d", "--cluster", String.join(",", old.addresses()))
+                    .succeeded();
+            settings = settingsOf(old);
+            Stream.concat(landed.stream().map(ImportOutcomesTest::nameOf), Stream.of("torn", "declined", "lost"))
+                    .forEach(name ->
+                            fates.put(name, client.fate(name).orElseThrow().answer()));
+
+            old.members().forEach(node -> old.setFaults(node, stall("b", COMMIT)));
+            commit(
+                    client,
+                    "staged",
+                    new Draft().put("a", "staged", 1).put("b", "staged", 1).atomic());
+            keysOfA = client.scan("a", "").toList();
+            export(old, "late");
+        } finally {
+            NodeLogs.collectAndDestroy(old);
+        }
+    }
+
+    @BeforeEach
+    void formANewCluster(@TempDir Path folder) {
+        fresh = LocalCluster.up(folder.resolve("new"), TestCluster.settings(5));
+        client = connect(fresh);
+    }
+
+    @AfterEach
+    void destroyIt() {
+        client.close();
+        NodeLogs.collectAndDestroy(fresh);
+    }
+
+    @Test
+    void everyOutcomePartialAndSettingMovesAndNoNameLandsAgain() {
+        importWithEarly("nothing").succeeded();
+
+        fates.forEach(
+                (name, fate) -> assertThat(client.fate(name).map(Fate::answer)).contains(fate));
+        assertThat(settingsOf(fresh)).isEqualTo(settings);
+        assertThat(settings.getRevokedTokensList()).containsExactly(TOKEN);
+        assertThat(resendAndCompareWithTheKeys()).allMatch(Outcome.Committed.class::isInstance);
+        assertThat(client.scan("a", "")).isEqualTo(keysOfA);
+        assertThat(importWithEarly("nothing").succeeded().out()).contains("a: loaded 0 keys");
+
+        List<Outcome.Partial> open = client.partials().toList();
+        assertThat(open).singleElement().matches(partial -> partial.id().startsWith("torn"));
+        assertThat(client.repair(open.getFirst(), tx -> tx.delete("a", "torn"))).isInstanceOf(Outcome.Committed.class);
+        assertThat(client.partials()).isEmpty();
+    }
+
+    @Test
+    void aCollectionThatLagsStopsItAndThenLeavesPartialsAndUndoneNames() {
+        Command.Result stopped = importWithEarly("b");
+        assertThat(stopped.exit()).isEqualTo(1);
+        assertThat(stopped.err()).contains("is missing from b", "--allow-missing");
+        assertThat(client.listCollections()).isEmpty();
+
+        importWithEarly("b", "--allow-missing").succeeded();
+
+        List<Outcome> outcomes = resendAndCompareWithTheKeys();
+        assertThat(outcomes.stream().filter(Outcome.Lost.class::isInstance))
+                .isNotEmpty()
+                .allMatch(outcome -> ((Outcome.Lost) outcome).reason() == Reason.UNDONE);
+        assertThat(outcomes.stream().filter(Outcome.Partial.class::isInstance).map(Outcome::id))
+                .isNotEmpty()
+                .isSubsetOf(client.partials().map(Outcome::id).toList());
+
+        assertThat(importPrices(fresh).err()).contains("has undone import-", "--again");
+        assertThat(client.read("b", "price").getRevision()).isZero();
+    }
+
+    @Test
+    void aLedgerThatLagsStopsItAndThenLearnsTheNamesFromTheCollections() {
+        Command.Result stopped = importWithEarly("_ledger");
+        assertThat(stopped.exit()).isEqualTo(1);
+        assertThat(stopped.err()).contains("no copy of the ledger says", "--in-doubt");
+        assertThat(client.listCollections()).isEmpty();
+
+        importWithEarly("_ledger", "--in-doubt", "include").succeeded();
+
+        assertThat(resendAndCompareWithTheKeys()).allMatch(Outcome.Committed.class::isInstance);
+    }
+
+    private List<Outcome> resendAndCompareWithTheKeys() {
+        List<Entry> before = allKeys();
+        List<Outcome> outcomes = new ArrayList<>();
+        for (Transaction sent : landed) {
+            outcomes.add(client.submit(sent));
+            assertThat(outcomes.getLast().parts().stream()
+                            .filter(part -> part.getState() == LANDED)
+                            .map(PartOutcome::getCollection))
+                    .as(sent.getId())
+                    .containsExactlyElementsOf(COLLECTIONS.stream()
+                            .filter(each -> client.read(each, nameOf(sent)).getRevision() > 0)
+                            .toList());
+        }
+        assertThat(allKeys()).isEqualTo(before);
+        return outcomes;
+    }
+
+    private List<Entry> allKeys() {
+        return COLLECTIONS.stream().flatMap(each -> client.scan(each, "")).toList();
+    }
+
+    private Command.Result importWithEarly(String lagging, String... options) {
+        List<Object> words = new ArrayList<>(
+                List.of("import", "--deadline", "90s", "--cluster", String.join(",", fresh.addresses())));
+        words.addAll(List.of(options));
+        for (String name : List.of("a", "b", "_ledger")) {
+            Path export = rescue.resolve(name.equals(lagging) ? "early" : "late");
+            SURVIVORS.forEach(node -> words.add(export.resolve(node + "/" + name + ".jsonl")));
+        }
+        // A member that has yet to get its first entry has no copy.
+        words.removeIf(word -> word instanceof Path file && !file.toFile().exists());
+        return landfall(words.toArray());
+    }
+
+    private static Command.Result importPrices(LocalCluster nodes) {
+        return landfall(
+                "import",
+                rescue.resolve("prices.csv"),
+                "--into",
+                "b",
+                "--deadline",
+                "90s",
+                "--cluster",
+                String.join(",", nodes.addresses()));
+    }
+
+    private static void transfer(Landfall client, String prefix, Random random) {
+        for (int i = 0; i < 30; i++) {
+            String name = prefix + "-" + i;
+            Draft draft = new Draft();
+            for (String collection :
+                    List.of(COLLECTIONS, List.of("a"), List.of("b")).get(random.nextInt(3))) {
+                draft.put(collection, name, 1).add(collection, "count", 1);
+            }
+            String id = random.nextBoolean() ? name : client.resolve(name).id() + "~2";
+            commit(client, id, random.nextBoolean() ? draft.atomic() : draft);
+        }
+    }
+
+    private static void commit(Landfall client, String id, Draft draft) {
+        Outcome outcome = client.submit(draft.build(id));
+        if (outcome instanceof Outcome.Lost lost && lost.retryable()) {
+            commit(client, lost.answer().getFate().getNextId(), draft);
+        } else {
+            assertThat(outcome).isInstanceOf(Outcome.Committed.class);
+            landed.add(draft.build(id));
+        }
+    }
+
+    private static void leaveAPartial(LocalCluster old, Landfall client) {
+        old.members().forEach(node -> old.setFaults(node, stall("b", COMMIT)));
+        Transaction.Builder torn = new Draft().put("a", "torn", 1).insert("b", "torn", 1).toBuilder("torn");
+        var victim = client.async()
+                .submit(torn.setHold(TestCluster.seconds(1))
+                        .setTimeout(TestCluster.seconds(60))
+                        .build());
+        Await.until("half has landed", () -> client.read("a", "torn").getRevision() > 0);
+        Transaction.Builder taker = new Draft().put("b", "torn", 2).toBuilder("rival");
+        var rival =
+                client.async().submit(taker.setTimeout(TestCluster.seconds(60)).build());
+        Await.until(
+                "the rival is staged",
+                () -> client.lookup("rival").stream()
+                        .flatMap(outcome -> outcome.parts().stream())
+                        .anyMatch(part -> part.getState() == STAGED));
+        old.members().forEach(node -> old.setFaults(node, Faults.getDefaultInstance()));
+        assertThat(List.of(victim.join(), rival.join()))
+                .hasExactlyElementsOfTypes(Outcome.Partial.class, Outcome.Committed.class);
+    }
+
+    private static void export(LocalCluster old, String to) {
+        old.killAll();
+        SURVIVORS.forEach(node -> landfall("export", old.data(node), "--to", rescue.resolve(to + "/" + node))
+                .succeeded());
+    }
+
+    private static BackupCatalog settingsOf(LocalCluster nodes) {
+        try (Admins admins = new Admins()) {
+            return admins
+                    .at(nodes.node(0).api())
+                    .backup(BackupRequest.newBuilder().setDescribe(true).build())
+                    .getCatalog()
+                    .toBuilder()
+                    .clearCluster()
+                    .clearRevisionFloor()
+                    .build();
+        }
+    }
+
+    private static String nameOf(Transaction sent) {
+        return sent.getId().replaceFirst("~.*", "");
+    }
+
+    private static Landfall connect(LocalCluster nodes) {
+        return Landfall.connect(nodes.addresses()).withDeadline(Await.LIMIT);
+    }
+}
