@@ -9,7 +9,7 @@ So a plain merge brings nothing back: apply `git diff 25a6fc9a 4aa82043`. Its fo
 | [The insert hint](bugs/shared-insert-hint.md), [staged writes and expiries in an export](bugs/export-drops-staged-writes.md), [groups on emptied nodes](bugs/groups-placed-on-emptied-nodes.md) | Taken |
 | [A lapse that was never retried](bugs/lapse-never-retried.md), [an overtaken add's reason](bugs/revoked-add-misses-atomic.md), [starved cuts](bugs/cuts-starve-in-an-overload.md), [a replayed `Form`](bugs/replayed-form-gives-a-retired-id.md) | Taken |
 | Handovers that interrupt, an interrupted backup, revisions after a restore, pings with one address, calls under a token that expires, a resent upload's deadline | Taken, or mended anew |
-| An empty node takes `Form` from a revoked token (`FounderCheck`) | Not yet taken |
+| [An empty node takes `Form` from a revoked token](bugs/old-disk-takes-a-revoked-token.md) | Taken |
 | Keys that end in `.0`, and rows of totals (`DoubtfulKeys`) | Not taken: `import` loads what the file says |
 | The Java client's thread for shed calls | Not needed: only the shelved work has that thread |
 

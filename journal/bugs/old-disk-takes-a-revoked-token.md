@@ -24,7 +24,7 @@ The one that is ahead of both is not vouched for at once, but they fetch from it
 
 **Not taken.** Holding the order until the node has caught up would have told a revoked token that it succeeded. Refusing the status too would hide which nodes to start.
 
-**Left.** The bare status gives addresses, states and counts. An empty node takes `Form` from a revoked `admin` token that has not expired, since it has nobody to ask. A node that has just joined and has yet to fetch counts as an empty disk.
+**Left.** The bare status gives addresses, states and counts. A node that has just joined and has yet to fetch counts as an empty disk.
 
 **Cost.** While the directory has no majority, a restarted secured node refuses calls for about two seconds. One that reaches fewer than two peers cannot be scraped.
 
@@ -35,4 +35,19 @@ The one that is ahead of both is not vouched for at once, but they fetch from it
 An empty node has no catalog, so a revoked `admin` token could make it the founder of another cluster, and keep it from its own. The usual window is a second or two, but a cold start can leave it open for hours.
 It now refuses `Form` for any other cluster while one has called it within 10 s (`Handshakes.claimedBy`). That also stops a mistaken `init`.
 
-Before the first call it has nobody to ask, and the manual says so. Requiring a token that is newer than the process would close that, but every documented setup makes its tokens first.
+That left the time before the first call. One node alone cannot close it: with the same options, keys and empty folder, a new node must take the request that an emptied one must refuse. Something else has to differ.
+
+| What could differ | Why not |
+| --- | --- |
+| The token is newer than the process | Every documented setup makes its tokens first |
+| The node has listened for 10 s | Delays every `init`, and does nothing while the cluster is down or cut off |
+| An option says that the node is new | A StatefulSet or a unit file gives an emptied node the same options |
+| **Its fellow founders** | Chosen. A real `init` has five empty nodes, and a thief has one or two |
+
+A secured node now asks four other founders, over mutual TLS, whether they would found that cluster (`FounderCheck`). Each says yes only under its own `--peer`, or `localhost` in four spellings would pass.
+It costs `init` four handshakes at each node. A closed peer port now fails a secured `init` before anything is formed.
+
+Five empty nodes that no cluster calls still take a revoked token. No fix exists for that: they have never heard of the cluster that revoked it, and hold nothing.
+`SecureClusterTest` tries founders that do not exist, that belong to a cluster, and that are aliases.
+
+**What a second reader found.** Members must say yes to their own cluster, since founders are formed one after another. They compared only its peer name, which a status shows, and which a request with other shards or addresses can have too. They now compare the whole description (`IdentityTest`).

@@ -11,6 +11,9 @@ import io.grpc.Status;
 import io.landfall.api.Attempt;
 import io.landfall.api.Fate.State;
 import io.landfall.api.Faults;
+import io.landfall.api.FormRequest;
+import io.landfall.api.NodeInfo;
+import io.landfall.api.NodeStatus;
 import io.landfall.client.Credentials;
 import io.landfall.client.Draft;
 import io.landfall.client.Fate;
@@ -28,6 +31,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -77,7 +81,7 @@ class SecureClusterTest {
         try {
             for (LocalNode node : nodes.nodes()) {
                 assertThat(Files.readString(Path.of(node.log()), ISO_8859_1))
-                        .contains("This is node")
+                        .contains(nodes.members().contains(node.index()) ? "This is node" : "This node is empty")
                         .doesNotContain(
                                 "eyJ", HexFormat.of().formatHex("eyJ".getBytes(ISO_8859_1)), "PRIVATE KEY", "\tat ");
             }
@@ -204,6 +208,36 @@ class SecureClusterTest {
             try (Landfall thief = client(leaked.file, List.of(nodes.node(index).api()))) {
                 assertRefused(Status.Code.UNAUTHENTICATED, () -> thief.read("payroll", "ann"));
             }
+        }
+    }
+
+    /// The node cannot tell a revoked token from this one, so no token may do it.
+    @Test
+    void noTokenTakesAnEmptyNodeFromAClusterThatHasYetToCallIt() {
+        int alone = nodes.addNode();
+        NodeInfo self = nodes.status(alone).orElseThrow().getSelf();
+        String port = self.getPeer().substring(self.getPeer().indexOf(':'));
+        int unused = FreePorts.base();
+        try {
+            for (Stream<String> others : List.of(
+                    IntStream.range(0, 4).mapToObj(i -> "127.0.0.1:" + (unused + i)),
+                    IntStream.range(0, 4).mapToObj(i -> nodes.node(i).peer()),
+                    Stream.of("localhost", "Localhost", "LOCALHOST", "localHost")
+                            .map(alias -> alias + port))) {
+                FormRequest.Builder form =
+                        FormRequest.newBuilder().setCluster(nodes.id()).addNodes(self);
+                others.forEach(peer -> form.addNodes(NodeInfo.newBuilder()
+                        .setPeer(peer)
+                        .setApi("127.0.0.1:" + form.getNodesCount())
+                        .setRun(1)));
+
+                assertThatThrownBy(() -> nodes.admin(alone).form(form.build()))
+                        .hasMessageFindingMatch("cannot reach the founder|will not found this cluster");
+                assertThat(nodes.status(alone).orElseThrow().getState()).isEqualTo(NodeStatus.State.EMPTY);
+            }
+        } finally {
+            nodes.kill(alone);
+            nodes.retire(alone);
         }
     }
 

@@ -3,10 +3,12 @@ package io.landfall.server.process;
 import io.grpc.Status;
 import io.landfall.api.FormRequest;
 import io.landfall.api.NodeInfo;
+import io.landfall.replication.net.Hello;
 import io.landfall.server.common.ApiException;
 import io.landfall.server.common.ClusterIdentity;
 import io.landfall.server.common.NodeIdentity;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +77,21 @@ public final class IdentityResolver {
         }
     }
 
+    /// Answers a [FounderCheck]. A process says yes only under its own address, so that it cannot count as several.
+    ///
+    /// A member compares the whole description, since a request can be made to have any cluster's peer name.
+    boolean wouldFound(Hello question, Optional<String> claimant) {
+        String peerName = question.cluster();
+        return question.dialled().equals(self.getPeer())
+                && (!identity.isDone()
+                        || Arrays.equals(ClusterIdentity.of(identity.join()).encode(), question.introduction()))
+                && isExpected(ClusterIdentity.nameIn(peerName))
+                && founding()
+                        .or(() -> claimant.filter(other -> isExpected(ClusterIdentity.nameIn(other))))
+                        .orElse(peerName)
+                        .equals(peerName);
+    }
+
     /// An empty process takes only a request that names its own run. An older request cannot know whose address this
     /// is by now, so it could hand out the ID of a node that has been retired.
     public void form(FormRequest request) {
@@ -123,7 +140,7 @@ public final class IdentityResolver {
         identity.complete(clusterIdentity.forNode(node));
     }
 
-    private boolean isExpected(String cluster) {
+    boolean isExpected(String cluster) {
         return expectedCluster == null || expectedCluster.equals(cluster);
     }
 

@@ -128,6 +128,9 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
             CoreShortage.watch(loops::setCoreShortage);
         }
         this.network = listenForPeers(options, tls, loops, startup::invited);
+        network.handshakes()
+                .foundIf(
+                        hello -> identityResolver.wouldFound(hello, handshakes().claimedBy()));
         this.packets = new PacketBudget(options.writesPerSecond(), System.nanoTime());
         network.paceLinks(() -> packets.newShare()::wrote);
     }
@@ -463,8 +466,22 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
     @Override
     public CompletableFuture<Void> form(FormRequest request) {
         handshakes().claimedBy().ifPresent(claimant -> identityResolver.requireUnclaimed(request, claimant));
-        identityResolver.form(request);
-        return node.thenRun(() -> {});
+        return checkFounders(ClusterIdentity.of(request))
+                .thenRun(() -> identityResolver.form(request))
+                .thenCompose(_ -> node.thenRun(() -> {}));
+    }
+
+    /// It passes a request that the [IdentityResolver] will refuse in better words, or need not act on.
+    private CompletableFuture<Void> checkFounders(ClusterIdentity wanted) {
+        String peer = options.self().getPeer();
+        CompletableFuture<Void> passed = CompletableFuture.completedFuture(null);
+        return wanted.founderAt(peer)
+                .filter(_ -> options.apiSettings().keys() != null
+                        && isEmpty()
+                        && identityResolver.isExpected(wanted.cluster()))
+                .map(self -> FounderCheck.run(network, wanted, self.getId()))
+                .orElse(passed)
+                .exceptionallyCompose(refusal -> isEmpty() ? CompletableFuture.failedFuture(refusal) : passed);
     }
 
     @Override

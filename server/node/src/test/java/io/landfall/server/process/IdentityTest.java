@@ -15,6 +15,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
@@ -84,6 +86,19 @@ class IdentityTest {
         }
         try (StoppedNode node = StoppedNode.open(data, Files.createTempDirectory(temp, "scratch"))) {
             return node.cluster();
+        }
+    }
+
+    @Test
+    void aMemberWouldFoundOnlyItsOwnClusterAndNoOtherWithThatPeerName() {
+        IdentityResolver member = resolver(2, null);
+        member.resume(NODE_2, Path.of("data"));
+        ClusterIdentity namesake =
+                new ClusterIdentity(CHARTER.cluster(), CHARTER.founders(), CHARTER.ledgerShards() + 1, CHARTER.rule());
+
+        for (ClusterIdentity asked : List.of(CHARTER, namesake)) {
+            Hello question = new Hello(CHARTER.peerName(), 0, 0, "host0:7500", 0, "host2:7500", asked.encode());
+            assertThat(member.wouldFound(question, Optional.empty())).isEqualTo(asked.equals(CHARTER));
         }
     }
 

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// Decides where a process calls its peers, what its [Hello] says, and how it answers theirs.
@@ -44,6 +45,7 @@ public final class Handshakes {
     private volatile @Nullable Self self;
     private volatile @Nullable Claim claim;
     private volatile long run;
+    private volatile Predicate<Hello> wouldFound = _ -> false;
     private volatile IntPredicate mayInvite = _ -> true;
     private volatile IntFunction<CopyOffer> offerTo = _ -> CopyOffer.NONE;
     private volatile @Nullable ReceivedOffers received;
@@ -88,6 +90,11 @@ public final class Handshakes {
         received = into;
     }
 
+    /// Says how to answer a [FounderQuestion].
+    public void foundIf(Predicate<Hello> test) {
+        wouldFound = test;
+    }
+
     public List<Integer> callers() {
         return processes.callers(nanoTime.getAsLong());
     }
@@ -128,6 +135,9 @@ public final class Handshakes {
     }
 
     public Reply admit(Hello hello) {
+        if (hello.asksAFounder()) {
+            return wouldFound.test(hello) ? Reply.WOULD_FOUND : Reply.OTHER_CLUSTER;
+        }
         if (self == null && received instanceof ReceivedOffers offers) {
             offers.add(hello);
             return Reply.NEEDS_COPIES;
