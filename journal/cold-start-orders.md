@@ -38,14 +38,31 @@ The gate, since it saves writes that kept witnesses lose. It comes in three step
 
 1. **Built.** A cold start that knows of a lost disk or a named node always asks, unless a majority is intact or the directory answers. That closed [an order that came back](bugs/order-comes-back-with-a-disk.md) and [two ways round the leases](bugs/leases-let-empty-disks-through.md).
    [Both sides of a fork stop](bugs/fork-stops-the-wrong-side.md), and [a warning of lost writes stays](bugs/warning-of-loss-is-missing.md).
-2. **Not built.** The same with no lost disk, which is the shortcut in `RecoveryProbe.rulesOutASuccessor` and `blockage`. It needs the command with the list, its timer in the manual's deployment, and that command in every fault test that cuts the power.
-   Until then three restored disks can start a former cluster.
+2. **Built.** The same with no lost disk, and the order carries the list: `landfall resume`. That closed [the former cluster](bugs/three-restored-disks.md), and [the empty one](bugs/copies-from-before-init.md).
 3. **Not built.** Delete the leases and witnesses, once the rule has a model. Since step 1 no cold start reads a lease, though nodes still save and send theirs, and moves still keep witnesses.
 
-**The cost of step 1.** These starts used to end by themselves, and now need `proceed-without --unlisted`:
+## The order
 
-- Three or more of the directory's five are rebooted or bad at once, and one of them is known to have lost data. Before, one such disk passed within ten minutes, and two within 30 s.
-- The same while a named node has neither returned nor been replaced. Before, one order lasted for good.
-- The same in any other group, while the directory has no leader.
+| Question | Chosen | Why not the other way |
+| --- | --- | --- |
+| Is an equal list enough? | No. Each node must answer, and the probe hears each that holds a member of the directory | The directory can move with no node joining or leaving. And copies of the catalog are saved up to 5 s late, so they may not show it. The model catches both |
+| May one or two nodes be silent? | Only if they are named | With a single move, the one silent node can be the only sound holder of a write |
+| Who checks? | Each waiting member. The command only gathers the answers | In the command, the API would be a bare confirmation, and the simulator would not run the check |
+| Addresses or IDs? | A node that answers is known by its ID | Inventories and nodes often spell an address differently, and nodes may come back at new ones |
+| Does `status` fill in the list? | No | It would be pasted, and a former cluster prints its own |
+| Does `proceed-without` need a list? | It uses `--cluster` and the nodes that `status` lists, under the same check | Runbooks that only name a node must keep working. With one address it cannot see newer nodes that are silent, so it is for people and not for timers |
+| Five empty logs? | Only `init` gives that order, and gives no other | The timer's list is true of five early copies. And an `init` in a start script lists the founders for ever |
+
+## The cost
+
+These starts used to end by themselves.
+
+- **Half of the directory's voters are rebooted or bad at once,** as in any full power cut, or when three containers lose `/dev/shm` together. That needs `resume`. The directory asks after a search of 2 s, and the manual's timer adds up to 15 s.
+- **The same while any node that is not retired is dead,** even one that holds nothing, or was named before. That needs a person, and `proceed-without`.
+- **The same while the list is out of step,** in the middle of a join or at the end of a drain. That needs a person too.
+- **Half of another group's voters are rebooted while the directory has no leader.** It waits for the directory, and no order replaces that. It also waits for a node that it was still leaving.
+- **Three founders are rebooted before the first election.** That needs a second `init`.
+
+P37, P81 and P82 say so. Nothing on the path of a booking changed.
 
 **What no design closes:** an order with a false list, a write whose three holders were all rolled back, a disk that lies about fsync, and a machine whose memory is restored with its disk.

@@ -14,6 +14,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Some groups have no leader, so their bookings wait. See landfall status.
+      - alert: LandfallAwaitsOrder
+        expr: landfall_awaiting_order > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A cold start waits for your list of nodes. Start them all, and run landfall resume --hosts FILE.
       - alert: LandfallWritesMayBeLost
         expr: landfall_loss_warning{file="COMMITTED-ENTRIES-DROPPED"} > 0
         labels: {severity: critical}

@@ -1,9 +1,9 @@
 /* A group of three voters moves among five nodes, one swap at a time. Then the power fails. At most one of its present
  * members comes back with a bad disk, but any number of the others do, and any nodes may stay off. No cold start may go
- * on in a former configuration, unless a whole majority of that one has old disks, which nothing shows.
+ * on in a former configuration.
  *
  * Only configurations are modelled. recovery.pml shows that a cold start in the present one loses nothing, and
- * witnesses.pml covers the time before the nodes that missed a change have been away for long.
+ * cold-start-order.pml has the directory itself, and majorities that were not rebooted.
  *
  * Deep: -DSWAPS=3
  */
@@ -12,7 +12,7 @@
 #endif
 
 #define REACH_STARTS_WITH_AN_EMPTY_DISK    1
-#define REACH_STARTS_WITHOUT_THE_DIRECTORY 2
+#define REACH_STARTS_WITH_TWO_OLD_DISKS    2
 #define REACH_WAITS_FOR_A_LATER_MEMBER     3
 #include "reach.h"
 
@@ -66,12 +66,6 @@ inline learnFrom(nodes) {
   for (n : 0 .. 4) { seen = (has(nodes, n) && knows[n] > seen -> knows[n] : seen) }
 }
 
-#ifdef BUG_A_MAJORITY_OF_OLD_DISKS
-#define MOST_OLD 2
-#else
-#define MOST_OLD 1
-#endif
-
 init {
   bool byDirectory;
   atomic { voters[0] = 7; placed = 7 }
@@ -93,7 +87,7 @@ init {
       if
       :: skip
       :: count((wiped | old | bit(m)) & voters[present]) <= 1 -> wiped = wiped | bit(m); knows[m] = 0
-      :: count((wiped | old | bit(m)) & voters[present]) <= 1 && count(old) < MOST_OLD && knows[m] > 0 ->
+      :: count((wiped | old | bit(m)) & voters[present]) <= 1 && knows[m] > 0 ->
          old = old | bit(m); knows[m]--;
          do :: knows[m] > 0 -> knows[m]-- :: break od
       fi
@@ -103,12 +97,16 @@ init {
   /* One node probes. It may wait for ever at any step, so only the nodes that it must hear from need to run. */
   atomic {
     anyOf(31, m); seen = knows[m]; m = 0;
-    if :: byDirectory = true :: byDirectory = false fi;
+#ifdef BUG_ONLY_A_KNOWN_LOSS_ASKS_THE_DIRECTORY
+    byDirectory = (wiped != 0);
+#else
+    byDirectory = true;
+#endif
     do
     :: awaited = voters[seen];
 #ifndef BUG_NO_SEARCH
        if
-       :: (wiped & voters[seen]) && byDirectory ->
+       :: byDirectory ->
           tookPart = 0;
           for (n : 0 .. seen) { tookPart = tookPart | voters[n] }
           awaited = awaited | placed;
@@ -129,14 +127,9 @@ init {
     od;
     if
     :: count(wiped & voters[seen]) > 1   /* it refuses work */
-#ifndef BUG_LONG_ABSENCE_IS_IGNORED
-    /* The changes are long past, so a disk that lacks one has been out of touch for long, and counts as bad. With an
-     * empty one, that is more than three voters survive. It waits for an order. */
-    :: (wiped & voters[seen]) && !byDirectory && seen < present
-#endif
     :: else ->
        reach(REACH_STARTS_WITH_AN_EMPTY_DISK, present > 0 && (wiped & voters[seen]));
-       reach(REACH_STARTS_WITHOUT_THE_DIRECTORY, !byDirectory);
+       reach(REACH_STARTS_WITH_TWO_OLD_DISKS, count(old) > 1);
        assert(seen == present || voters[seen] == voters[present])
     fi
   }

@@ -53,9 +53,9 @@ def goes_on(record):
 
 
 def asked_with_cause(record):
-    """The one help that a cluster gets is `proceed-without --unlisted`, which only a group with a lost disk may need."""
-    for note in record.notes("asks_about_others"):
-        yield expect(set(note["lost"]) & set(note["spoiled"]), "a group that had lost no disk asked for an order", note)
+    """The one help that a cluster gets is `resume`, which it may need only once three nodes are rebooted or spoiled."""
+    for note in record.notes("asks_for_an_order"):
+        yield expect(len(note["doubted"]) >= 3, "a cluster with an intact majority asked for an order", note)
 
 
 @promise

@@ -39,6 +39,7 @@ class Cluster:
         self.environment = {"LANDFALL_NODE_JAVA_OPTS": SMALL_JVM, **os.environ}
         self.stopped_by_themselves, self.stops = [], []
         self.rotten = set()  # The nodes whose files have been damaged on purpose.
+        self.rebooted = set()  # The nodes that have lost their notes in the present fault.
         self.preloaded, self.loops = [], {}
         self.ids = list(range(FOUNDERS))
 
@@ -182,6 +183,7 @@ class Cluster:
 
     def forget_memory(self, *nodes):
         """What a reboot does to the note that a node keeps in /dev/shm. Unsynced writes survive, though."""
+        self.rebooted.update(nodes)
         for node in nodes:
             Path(f"/dev/shm/landfall-{self.id}@{self.ids[node]}").unlink(missing_ok=True)
 

@@ -20,15 +20,16 @@ class Faults:
         """A fault lasts for up to `longest` seconds."""
         self.cluster, self.network, self.client, self.recorder = cluster, cluster.network, client, client.recorder
         self.random, self.longest = random.Random(seed), longest
-        self.ids, self.spoiled = {}, set()  # Each node's ID, and the nodes that the present fault has spoiled or named.
+        self.spoiled = set()  # The nodes that the present fault has spoiled or named.
+        self.also_listed = []  # Nodes of the operator's inventory that clients do not use.
 
     async def run(self, names, load):
         self.load = load
-        answering = asyncio.ensure_future(self.answer_for_unlisted_nodes())
+        answering = asyncio.ensure_future(self.run_the_timer())
         await asyncio.sleep(2)
         for name in names:
             start = self.recorder.now()
-            self.spoiled = set()
+            self.spoiled, self.cluster.rebooted = set(), set()
             detail = await getattr(self, name)()
             recovered = await wait_until(self.all_serve, PATIENCE_SECONDS)
             self.cluster.note_exits()
@@ -42,27 +43,19 @@ class Faults:
             self.recorder.write(**{**stop, **{edge: stop[edge] - self.recorder.zero for edge in ("start", "end")}})
         self.recorder.write(stopped_by_themselves=self.cluster.stopped_by_themselves)
 
-    async def answer_for_unlisted_nodes(self):
-        """A cold start with a lost disk or a named node asks whether there are other nodes.
+    async def run_the_timer(self) -> None:
+        """Runs `landfall resume` with every node, as the manual's timer does, whenever one asks for it.
 
-        The order must hide no other wait. So the checker is told of each question, and while the directory has a
-        leader the wait must end by itself.
+        The order must hide no other wait, so the checker is told of each request.
         """
         while True:
-            nodes, spoiled = list(self.client.in_use), self.spoiled
-            replies = await asyncio.gather(*(self.client.call("status", {"groups": True}, node, 2, False) for node in nodes))
-            asking, directory_is_led = [], False
-            for node, reply in zip(nodes, replies):
-                for group in reply.body.get("groups", []):
-                    self.ids[node] = reply.body["self"].get("id", 0)
-                    asking += [group] if group.get("loss") == "MAY_HAVE_MOVED" else []
-                    directory_is_led |= group["name"] == "directory/0" and group.get("leader") == self.ids[node]
-            for group in asking:
-                self.recorder.write(asks_about_others=group["name"], lost=group.get("waitingFor", []), at=self.recorder.now(),
-                                    spoiled=[self.ids.get(node) for node in spoiled | self.spoiled])
-            if asking and not directory_is_led:
-                await self.cluster.command("proceed-without", "--unlisted", "--wait", "1", "--cluster",
-                                           ",".join(self.cluster.addresses[node] for node in nodes))
+            doubted = self.spoiled | self.cluster.rebooted
+            replies = await asyncio.gather(*(self.client.call("status", {}, node, 2, False) for node in self.client.in_use))
+            if any(reply.body.get("awaitsOrderInRun") for reply in replies):
+                doubted |= self.spoiled | self.cluster.rebooted
+                self.recorder.write(asks_for_an_order=True, doubted=sorted(doubted), at=self.recorder.now())
+                listed = {*self.client.in_use, *self.also_listed}
+                await self.cluster.command("resume", "--wait", "1", *(self.cluster.addresses[node] for node in listed))
             await asyncio.sleep(2)
 
     async def all_serve(self):

@@ -102,7 +102,7 @@ class FurtherFaults(FaultsAndMoves):
         return {"from": mover, "to": moved, "killed": victims}
 
     async def proceed_without(self):
-        """A power cut with two machines dead. An order ends the wait, and a second power cut needs no names."""
+        """A power cut with two machines dead. An order ends the wait, and another ends that of a second power cut."""
         everyone = self.pick(5)
         dead, left = everyone[:2], everyone[2:]
         ids = [str(await self.id_of(node)) for node in dead]
@@ -117,12 +117,13 @@ class FurtherFaults(FaultsAndMoves):
             await self.until_listening(*left)
             await asyncio.sleep(5)
         self.spoiled.update(dead)
-        self.ids.update(zip(dead, map(int, ids)))
         await self.operate("proceed-without", *ids)
         await self.expect_commits(left, "an order to proceed")
         await self.cluster.kill(*left)
         self.cluster.forget_memory(*left)
         self.cluster.start(*left)
+        await self.until_listening(*left)
+        await self.operate("proceed-without", *ids)
         await self.expect_commits(left, "an order to proceed, and then a power cut")
         self.cluster.start(*dead)
         return {"named": dead, "behind": left[:2]}
@@ -145,13 +146,14 @@ class FurtherFaults(FaultsAndMoves):
         await self.linger()
         await self.cluster.kill(*present)
         self.cluster.forget_memory(*former, *present)
-        self.client.in_use[:] = former
+        self.client.in_use[:], self.also_listed = former, present
         with self.no_majority(former, why="forgetful"):
             self.cluster.start(*former)
             await self.until_listening(*former)
             await asyncio.sleep(20)
         self.cluster.start(*present)
         self.client.in_use.extend(present)
+        self.also_listed = []
         await self.expect_commits(present, "the return of former members")
         await asyncio.gather(*(self.operate("drain", str(id)) for id in ids))
         for node in former:

@@ -148,3 +148,14 @@ tests:
           - exp_labels: {job: "landfall", instance: "a", severity: "warning"}
             exp_annotations:
               summary: A node's certificate expires within 30 days. Its log says which one to renew.
+  - interval: 1m
+    input_series:
+      - {series: 'landfall_awaiting_order{job="landfall",instance="a"}', values: 0x10 1x20}
+    alert_rule_test:
+      - {alertname: LandfallAwaitsOrder, eval_time: 10m}
+      - alertname: LandfallAwaitsOrder
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: "landfall", instance: "a", severity: "critical"}
+            exp_annotations:
+              summary: A cold start waits for your list of nodes. Start them all, and run landfall resume --hosts FILE.

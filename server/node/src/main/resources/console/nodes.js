@@ -21,6 +21,8 @@ export function nodes(overview) {
   return h('section', {id: 'nodes'},
     h('h2', `Nodes: ${number(all.length - troubled.length)} of ${number(all.length)} up`),
     margin(overview, troubled.length > 0),
+    all.some(node => node.awaitsOrder) && h('p', 'A cold start is waiting for your list of nodes. Start them all, and run ',
+      h('code', 'landfall resume --hosts FILE')),
     all.length > MOST_ROWS && h(all.length > 100 ? 'div.dots.many' : 'div.dots', all.map(dot)),
     listed.length > 0 && h('div.scroll.short', table(['Node', 'Address', 'State', 'Leads', 'Coordinates'], listed.map(row))));
 }

@@ -153,7 +153,9 @@ final class ClusterCommand {
                 throw new ClusterException("node " + index + " has been replaced for good, and cannot come back");
             }
             cluster.start(index);
-            var _ = Poll.until(CATCH_UP_WAIT, () -> serves(cluster, index) || mustWait(cluster, index));
+            var _ = Poll.until(
+                    CATCH_UP_WAIT,
+                    () -> serves(cluster, index) || mustWait(cluster, index) || isRefusedTheList(cluster));
             cluster.requireRunning(index);
             folder.report("Node " + index
                     + (serves(cluster, index) ? " serves" : " runs, but does not serve yet (see status),") + " at "
@@ -178,6 +180,11 @@ final class ClusterCommand {
         return health.nodes().stream()
                 .anyMatch(node -> health.waitingFor().contains(node.getId())
                         && health.statusOf(node).isEmpty());
+    }
+
+    /// Ends a cold start that waits for the list of nodes, unless one of them is stopped.
+    private static boolean isRefusedTheList(LocalCluster cluster) {
+        return cluster.offerTheList().isPresent() && !cluster.members().stream().allMatch(cluster::isRunning);
     }
 
     @Command(description = "Starts one more node and joins it. Groups then move onto it.")

@@ -5,40 +5,20 @@ import io.landfall.local.Admins;
 import io.landfall.local.ClusterException;
 import io.landfall.local.Formation;
 import io.landfall.local.Health;
-import io.landfall.local.Hosts;
-import java.nio.file.Path;
+import io.landfall.local.Resumption;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(name = "init", description = "Forms a cluster from running, empty nodes. Harmless to repeat.")
 final class InitCommand implements Callable<Integer> {
-    @Parameters(
-            split = ",",
-            converter = Address.class,
-            paramLabel = "HOST:PORT",
-            description = "Every node's API address.")
-    List<String> listed = new ArrayList<>();
-
-    @Option(
-            names = "--cluster",
-            split = ",",
-            converter = Address.class,
-            paramLabel = "HOST:PORT",
-            description = "The same, as an option.")
-    List<String> named = new ArrayList<>();
-
-    @Option(names = "--hosts", paramLabel = "FILE", description = "The same, from the file of `landfall host up`.")
-    @Nullable
-    Path hosts;
+    @Mixin
+    NodeList nodes = new NodeList();
 
     @Option(names = "--cluster-id", paramLabel = "ID", description = "If the nodes were given one (default: random).")
     String clusterId = UUID.randomUUID().toString();
@@ -54,15 +34,7 @@ final class InitCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        List<String> founders = Stream.of(
-                        named,
-                        listed,
-                        hosts == null ? List.<String>of() : Hosts.read(hosts).apis())
-                .flatMap(List::stream)
-                .toList();
-        if (founders.isEmpty()) {
-            throw new ClusterException("name every node's API address, as in: init a:7400 b:7400 c:7400 d:7400 e:7400");
-        }
+        List<String> founders = nodes.addresses("init");
         Duration limit = Duration.ofSeconds(waitSeconds);
         try (Admins admins = new Admins()) {
             var _ = admins.awaitAll(founders, limit, _ -> true);
@@ -77,7 +49,14 @@ final class InitCommand implements Callable<Integer> {
             }
             boolean formed = Formation.formIfEmpty(admins, statuses, clusterId, ledgerShards);
             System.err.println(formed ? "Formed a new cluster." : "The cluster was formed already.");
-            boolean serving = admins.awaitAll(founders, limit, status -> status.getState() == NodeStatus.State.SERVING);
+            // Founders that were rebooted before they first met cannot tell that they are new.
+            Resumption anew = new Resumption(admins, founders, true);
+            boolean serving = admins.awaitAll(founders, limit, status -> {
+                if (status.getAwaitsOrderInRun() != 0) {
+                    anew.offer();
+                }
+                return status.getState() == NodeStatus.State.SERVING;
+            });
             new StatusReport(Health.ask(admins, founders)).print(json);
             if (!serving) {
                 throw new ClusterException("not every node serves; check that they can reach each other's peer ports."

@@ -14,6 +14,7 @@ import io.landfall.api.JoinRequest;
 import io.landfall.api.NodeStatus;
 import io.landfall.api.PreferLeadersRequest;
 import io.landfall.api.ReplaceRequest;
+import io.landfall.api.ResumeRequest;
 import io.landfall.api.Retention;
 import io.landfall.core.message.ToDirectory;
 import io.landfall.replication.Groups;
@@ -29,6 +30,7 @@ import io.landfall.server.calls.ClientCall;
 import io.landfall.server.calls.RequestMapper;
 import io.landfall.server.catalog.CatalogCache;
 import io.landfall.server.catalog.CopyOfferer;
+import io.landfall.server.catalog.ResumeOrders;
 import io.landfall.server.clock.MedianClock;
 import io.landfall.server.clock.QuorumClock;
 import io.landfall.server.common.ApiException;
@@ -71,6 +73,7 @@ public final class Node implements NodeService {
     private final RetentionUpdater retentions;
     private final BackupCalls backups;
     private final StatusCollector report;
+    private final ResumeOrders resumeOrders;
 
     private final MetricsCollector meters;
     private final NodeSampler sampler;
@@ -156,6 +159,7 @@ public final class Node implements NodeService {
         report = new StatusCollector(identity, catalog, groups, members, meters, platform.warnings());
         backups =
                 new BackupCalls(gateways, catalog, ClusterIdentity.of(identity).peerName());
+        resumeOrders = new ResumeOrders(ClusterIdentity.of(identity).peerName(), catalog, groups);
         reporter.start();
         retentions = new RetentionUpdater(catalog, members, clocks);
         first.loop().execute(() -> retentions.keepTicking(first.loop()));
@@ -308,6 +312,11 @@ public final class Node implements NodeService {
     public void proceedWithout(Set<Integer> nodes) {
         catalog.inviteWithout(nodes);
         groups.proceedWithout(nodes);
+    }
+
+    @Override
+    public CompletableFuture<Void> resume(ResumeRequest order) {
+        return resumeOrders.take(order);
     }
 
     @Override

@@ -13,6 +13,7 @@ import io.landfall.api.JoinRequest;
 import io.landfall.api.NodeStatus;
 import io.landfall.api.PreferLeadersRequest;
 import io.landfall.api.ReplaceRequest;
+import io.landfall.api.ResumeRequest;
 import io.landfall.api.Retention;
 import io.landfall.server.budget.Requester;
 import io.landfall.server.calls.ClientAnswer;
@@ -76,6 +77,9 @@ public interface NodeService {
     boolean knowsItsRevocations();
 
     void proceedWithout(Set<Integer> nodes);
+
+    /// Fails with an `ApiException` that says how the operator's nodes differ from the cluster's.
+    CompletableFuture<Void> resume(ResumeRequest order);
 
     /// Replaces the stalls, and steps down if asked to. Faults on links are the network's business.
     void setFaults(Faults faults);

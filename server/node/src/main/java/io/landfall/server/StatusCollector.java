@@ -12,6 +12,7 @@ import io.landfall.replication.Groups;
 import io.landfall.replication.LossWarning;
 import io.landfall.server.calls.LockAdvice;
 import io.landfall.server.catalog.CatalogCache;
+import io.landfall.server.catalog.ResumeOrders;
 import io.landfall.server.common.ApiException;
 import io.landfall.server.common.ClusterIdentity;
 import io.landfall.server.common.LossWarnings;
@@ -139,6 +140,8 @@ final class StatusCollector {
                 .setGroupsWithoutLeader(count(staying, Groups.Status::lacksALeader) + missing)
                 .setGroupsCatchingUp(count(held, group -> group.catchingUp() || group.lagging()))
                 .setGroupsMoving(count(held, group -> isMoving(group, known)))
+                .setAwaitsOrderInRun(ResumeOrders.directoryBlockage(held).endsWithAnOrder() ? groups.run() : 0)
+                .setHoldsDirectory(held.stream().anyMatch(group -> group.group() == Catalog.DIRECTORY))
                 .addAllWaitingFor(held.stream()
                         .flatMap(group -> waitingFor(group).stream())
                         .distinct()
@@ -234,6 +237,7 @@ final class StatusCollector {
                             case ENTRIES_MISSING -> GroupStatus.Loss.SOME_ENTRIES;
                             case ALL_LOST -> GroupStatus.Loss.EVERY_COPY;
                             case MAY_HAVE_MOVED -> GroupStatus.Loss.MAY_HAVE_MOVED;
+                            case NEVER_LED -> GroupStatus.Loss.NEVER_LED;
                         });
         return (group.leader() < 0 ? status : status.setLeader(group.leader())).build();
     }

@@ -87,11 +87,6 @@ final class FaultBudget {
         mayWaitForTheDead |= !dead.isEmpty() && untrustedMembers() > MAX_UNCONFIRMED_BESIDE_THE_DEAD;
     }
 
-    /// Whether a group may rightly take the node's disk for lost. An old copy can bring back a loss that was mended.
-    boolean mayCountAsLost(int node) {
-        return cluster.everyHost().stream().anyMatch(host -> host.id() == node && host.wasEverBad());
-    }
-
     boolean mayWaitForTheDead() {
         return mayWaitForTheDead;
     }

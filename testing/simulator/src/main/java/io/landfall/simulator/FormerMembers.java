@@ -27,9 +27,6 @@ final class FormerMembers {
     private static final Duration FOR_STATUSES = Duration.ofSeconds(1);
     private static final Duration TO_MEET = Duration.ofSeconds(5);
 
-    /// Three restored disks can start a former configuration, which is a known issue.
-    private static final int MOST_RESTORED = 2;
-
     private final World world;
     private final SimulatedCluster cluster;
     private final SimulatedWorkload workload;
@@ -219,7 +216,6 @@ final class FormerMembers {
         diary.note("a power cut, after " + left.size() + " nodes have left, with\n" + cluster);
         List<Host> hosts = cluster.everyHost();
         hosts.forEach(this::switchOff);
-        operator.awaitsEveryNode = true;
         return hosts.stream()
                 .filter(host -> hosts.stream()
                         .noneMatch(later -> later.id() > host.id()
@@ -238,18 +234,15 @@ final class FormerMembers {
             candidates.removeIf(host -> host.id() >= 5);
         }
         int present = 0;
-        int restored = 0;
         for (Host host : candidates) {
             boolean hasLeft = left.contains(host);
             if (!world.chance(isAimed ? 0.9 : 0.5) || (!hasLeft && ++present > FaultBudget.MAX_BAD_DISKS)) {
                 continue;
             }
-            boolean mayRestore = backups.containsKey(host) && restored < MOST_RESTORED;
-            if (mayRestore && world.chance(hasLeft ? 0.2 : 0.8)) {
+            if (backups.containsKey(host) && world.chance(hasLeft ? 0.2 : 0.8)) {
                 List<Machine.Image> images = requireNonNull(backups.get(host));
                 host.machine.restoreDisk(isAimed ? images.getFirst() : world.pick(images));
                 diary.note("restore the disk of node " + host.id());
-                restored++;
             } else {
                 host.machine.wipeDisk();
                 diary.note("empty the disk of node " + host.id());
@@ -275,7 +268,6 @@ final class FormerMembers {
         start(order.subList(early, order.size()));
         world.runFor(TO_MEET);
         cluster.members().forEach(Host::start);
-        operator.awaitsEveryNode = false;
     }
 
     private void start(List<Host> hosts) {

@@ -68,6 +68,7 @@ final class Host {
     private @Nullable SimulatedNode node;
     private @Nullable NodeService nodeService;
     private NodeStatus status = NodeStatus.getDefaultInstance();
+    private int timesDistrusted;
     private boolean everBad;
     private boolean badUntilRestart;
     private boolean mayBeAnOlderRun;
@@ -157,6 +158,7 @@ final class Host {
     }
 
     void distrust(Trust now) {
+        timesDistrusted++;
         everBad |= now == Trust.BAD;
         trust = now.compareTo(trust) < 0 ? now : trust;
     }
@@ -201,8 +203,8 @@ final class Host {
         return !everBad && counts.getOrDefault("logs_discarded", 0L) > 0;
     }
 
-    boolean wasEverBad() {
-        return everBad;
+    int timesDistrusted() {
+        return timesDistrusted;
     }
 
     Trust trust() {

@@ -31,6 +31,7 @@ final class SimulatedCluster implements Host.Observer {
     private final Map<Integer, Set<String>> groupsEverOn = new TreeMap<>();
     private final List<Host> everyHost = new ArrayList<>();
     private final List<Host> members = new ArrayList<>();
+    private final ResumeTimer timer = new ResumeTimer(this::members);
     private Consumer<Machine> fitting = _ -> {};
     private Consumer<Host> whenStarted = _ -> {};
     private Consumer<Host> whenReported = _ -> {};
@@ -63,6 +64,10 @@ final class SimulatedCluster implements Host.Observer {
                     .build();
             members.forEach(founder -> founder.init(init));
         }
+    }
+
+    ResumeTimer timer() {
+        return timer;
     }
 
     /// Applies to every machine that there is, or will be.
@@ -251,6 +256,7 @@ final class SimulatedCluster implements Host.Observer {
             if (!mayFork) {
                 invariants.check(host, status);
             }
+            timer.onStatus(host);
             whenReported.accept(host);
             for (GroupStatus group : status.getGroupsList()) {
                 groupsEverOn(host).add(group.getName());

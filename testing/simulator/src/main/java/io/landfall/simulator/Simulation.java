@@ -172,7 +172,7 @@ public final class Simulation {
         await(
                 "the cluster forms",
                 () -> cluster.isWhole() && !workload.collections().isEmpty());
-        operator.answerForUnlistedNodes();
+        new RefusedLists(cluster, operator, budget, diary).watch(world);
         if (world.hasSmallMessages()) {
             lengthenTheCatalog();
         }

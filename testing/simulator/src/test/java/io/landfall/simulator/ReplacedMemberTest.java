@@ -26,6 +26,7 @@ class ReplacedMemberTest {
         placeEveryGroupOnADeadNode(seed);
         scene.operator.join();
         scene.world.runFor(REPLACE_AFTER.multipliedBy(3));
+        scene.cluster.retire(scene.cluster.host(4));
         assertThatEveryGroupStartsWithTwoEmptyDisks(0, 1, 2, 3, 6);
     }
 
@@ -77,7 +78,7 @@ class ReplacedMemberTest {
         scene.cluster.switchOff();
         List.of(0, 1).forEach(node -> scene.cluster.host(node).machine.wipeDisk());
         List.of(voters).forEach(node -> scene.cluster.host(node).start());
-        scene.ruleOutUnlistedNodes();
+        scene.resumeOnceItAsks();
         scene.world.runFor(A_WHILE);
         assertThat(scene.cluster.awaitedIds()).isEmpty();
         assertThat(scene.cluster.groupsWithALeader()).hasSize(3);

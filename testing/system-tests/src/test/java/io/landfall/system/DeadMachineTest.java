@@ -19,7 +19,7 @@ class DeadMachineTest {
     private final LocalCluster nodes = cluster.nodes();
 
     @Test
-    void aSecondPowerCutNeedsAnOrderWithNoNamesAndTheNodeCanThenBeReplaced() {
+    void aSecondPowerCutNeedsASecondOrderAndTheNodeCanThenBeReplaced() {
         try (Load load = new Load(cluster, 4)) {
             cluster.awaitFullStrength();
             cutThePower();
@@ -34,9 +34,8 @@ class DeadMachineTest {
                     "they ask about other nodes",
                     () -> landfall("status", "--cluster", cluster.addresses())
                             .out()
-                            .contains("proceed-without --unlisted"));
-            landfall("proceed-without", "--unlisted", "--cluster", cluster.addresses())
-                    .succeeded();
+                            .contains("landfall proceed-without " + DEAD));
+            landfall("proceed-without", DEAD, "--cluster", cluster.addresses()).succeeded();
             load.awaitMore(200);
 
             landfall("cluster", "replace", DEAD, "--dir", nodes.dir()).succeeded();

@@ -39,6 +39,7 @@ class LateMajorityTest {
                 .filter(rest::contains)
                 .forEach(nodes::kill);
         ConfirmedWrite write = ConfirmedWrite.to(scene.collection(), cluster.clientOf(late.getFirst()));
+        cluster.runTheTimer();
         nodes.killAll();
         nodes.members().forEach(nodes::forgetPosition);
 

@@ -134,7 +134,10 @@ class StoredDataTest {
             switch (Fault.values()[count < 3 ? count : random.nextInt(Fault.values().length)]) {
                 case WIPE -> restart(some, nodes::wipe);
                 case KILL_ALL -> restart(shuffled, _ -> {});
-                case POWER_CUT -> restart(shuffled, nodes::forgetPosition);
+                case POWER_CUT -> {
+                    cluster.runTheTimer();
+                    restart(shuffled, nodes::forgetPosition);
+                }
                 case KILL -> restart(some, _ -> awaitWrites(random.nextInt(500)));
                 case STOP -> {
                     some.forEach(nodes::stop);

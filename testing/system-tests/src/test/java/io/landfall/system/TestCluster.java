@@ -13,12 +13,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -37,6 +41,7 @@ final class TestCluster implements BeforeAllCallback, AfterEachCallback, AfterAl
     private LocalCluster nodes;
     private Landfall client;
     private Thread cleanUp;
+    private final List<ScheduledExecutorService> timers = new ArrayList<>();
 
     TestCluster(int size) {
         this(size, UnaryOperator.identity());
@@ -81,6 +86,8 @@ final class TestCluster implements BeforeAllCallback, AfterEachCallback, AfterAl
             Files.writeString(
                     kept.resolve(test + "-status.txt"), statuses().toList().toString());
         }
+        timers.forEach(ScheduledExecutorService::close);
+        timers.clear();
         nodes.members().forEach(nodes::resume);
         nodes.members().forEach(nodes::launch);
         nodes.members().forEach(nodes::start);
@@ -157,6 +164,12 @@ final class TestCluster implements BeforeAllCallback, AfterEachCallback, AfterAl
     void start(List<Integer> some) {
         some.forEach(nodes::launch);
         some.forEach(nodes::start);
+    }
+
+    /// Until the test ends, offers the list of nodes as a deployment's timer does.
+    void runTheTimer() {
+        timers.add(Executors.newSingleThreadScheduledExecutor());
+        var _ = timers.getLast().scheduleWithFixedDelay(nodes::offerTheList, 0, 500, TimeUnit.MILLISECONDS);
     }
 
     /// The IDs of each group's voters in ascending order, by the group's name.

@@ -65,7 +65,7 @@ final class Lifetime {
                 .withNodeOptions("--replace-after", "20");
     }
 
-    void playByTheManual(UnlistedNodes unlisted) {
+    void playByTheManual(TortureTimer timer) {
         underLoad(clients -> {
             var badDisks = new BadDisks(run, nodes, placement, losses, clients, random);
             List<Fault> overlaps = List.of(
@@ -73,7 +73,7 @@ final class Lifetime {
                     new Fault("outage_while_groups_move", () -> operator.moveGroupsDuring(outages::strikeAfter)),
                     new Fault("bad_disks_at_a_birth", () -> createDuring(clients, badDisks::spoilTwoAfter)),
                     new Fault("outage_at_a_birth", () -> createDuring(clients, outages::strikeAfter)));
-            unlisted.answerFor(() -> Stream.concat(badDisks.spoiledIds().stream(), outages.namedIds().stream())
+            timer.start(() -> Stream.concat(badDisks.spoiledIds().stream(), outages.namedIds().stream())
                     .collect(Collectors.toSet()));
             live(Stream.of(operator.all(), outages.all(), badDisks.all(), retired.all(random), overlaps)
                     .flatMap(List::stream)
@@ -81,11 +81,11 @@ final class Lifetime {
         });
     }
 
-    void playDisasters(UnlistedNodes unlisted) {
+    void playDisasters(TortureTimer timer) {
         var rot = new StoreRot(run, nodes, random);
         var deck = new Disasters(run, nodes, placement, losses, random);
         List<Fault> disasters = deck.all();
-        unlisted.answerFor(deck::spoiledIds);
+        timer.start(deck::spoiledIds);
         underLoad(_ -> {
             rot.writeMarkers();
             live(Stream.of(disasters, disasters, operator.changesOfMembership(), retired.all(random))

@@ -29,6 +29,7 @@ final class Nodes {
     private final Set<Integer> killed = ConcurrentHashMap.newKeySet();
     private final Set<Integer> dead = ConcurrentHashMap.newKeySet();
     private final Set<Integer> paused = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> rebootedIds = ConcurrentHashMap.newKeySet();
     /// What a node is started with besides the cluster's settings, as if from its service file.
     private final Map<Integer, List<String>> options = new ConcurrentHashMap<>();
     /// By whoever injected them, so that faults can overlap.
@@ -95,7 +96,19 @@ final class Nodes {
     void cutPower(List<Integer> nodes) {
         kill(nodes);
         run.note("lose the position notes of " + nodes);
-        nodes.forEach(cluster::forgetPosition);
+        loseNotes(nodes);
+    }
+
+    void loseNotes(List<Integer> stopped) {
+        stopped.forEach(cluster::forgetPosition);
+        rebootedIds.addAll(idsOf(stopped));
+    }
+
+    /// The nodes that have lost their notes since the last call.
+    Set<Integer> takeRebootedIds() {
+        Set<Integer> taken = Set.copyOf(rebootedIds);
+        rebootedIds.removeAll(taken);
+        return taken;
     }
 
     /// The node stays down until it is replaced.

@@ -118,7 +118,7 @@ final class ProcessFaults {
         old.forEach(this::restore);
         victims.subList(kept, victims.size()).forEach(this::wipe);
         run.note("lose every position note");
-        nodes.all().forEach(cluster::forgetPosition);
+        nodes.loseNotes(nodes.all());
         nodes.restart();
     }
 

@@ -79,10 +79,10 @@ public enum Scenario {
         }
     }
 
-    void play(Run run, Nodes nodes, UnlistedNodes unlisted) {
+    void play(Run run, Nodes nodes, TortureTimer timer) {
         Function<RandomGenerator, List<TortureNemesis.Fault>> processes = random -> {
             var faults = new ProcessFaults(run, nodes, random);
-            unlisted.answerFor(faults::badDisks);
+            timer.start(faults::badDisks);
             return faults.all();
         };
         Function<RandomGenerator, List<TortureNemesis.Fault>> network =
@@ -100,7 +100,7 @@ public enum Scenario {
             case SIDE_LOADS -> {
                 SideLoads loads = new SideLoads(run);
                 try (var _ = loads.start()) {
-                    MIXED.play(run, nodes, unlisted);
+                    MIXED.play(run, nodes, timer);
                 }
                 nodes.heal();
                 loads.judge();
@@ -110,8 +110,8 @@ public enum Scenario {
             case REPLACEMENTS -> deal(run, random -> new Replacements(run, nodes, random).all(), network);
             case RESIZING -> deal(run, random -> new Resizings(run, nodes, random).all(), network);
             case SICK_NODES -> new SickNodes(run, nodes).play();
-            case LIFETIME -> new Lifetime(run, nodes).playByTheManual(unlisted);
-            case DISASTERS -> new Lifetime(run, nodes).playDisasters(unlisted);
+            case LIFETIME -> new Lifetime(run, nodes).playByTheManual(timer);
+            case DISASTERS -> new Lifetime(run, nodes).playDisasters(timer);
             case HOSTILE_CLIENTS -> new HostileClients(run, nodes).play();
             case WRONG_CLOCKS -> new ClockSteps(run, nodes).play();
             case COORDINATOR_CRASH -> new CoordinatorCrash(run, nodes, CoordinatorCrash.Variant.KILLED).play();

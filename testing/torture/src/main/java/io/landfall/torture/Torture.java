@@ -39,8 +39,8 @@ public record Torture(TorturePlan plan, Path evidence, boolean keep, Consumer<St
             try (var run = new Run(plan, cluster.addresses(), scenario.conditions(), progress)) {
                 var nodes = new Nodes(run, cluster);
                 run.note(scenario + " with seed " + plan.seed());
-                try (var unlisted = new UnlistedNodes(run, nodes)) {
-                    scenario.play(run, nodes, unlisted);
+                try (var timer = new TortureTimer(run, nodes)) {
+                    scenario.play(run, nodes, timer);
                     nodes.heal();
                     new Ending(run).finish();
                 }

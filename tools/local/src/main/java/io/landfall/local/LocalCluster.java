@@ -82,7 +82,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /// Gives a cluster other settings. Returns false if it is too late, because a node has run.
     public boolean reshape(LocalSettings settings) {
-        if (nodes().stream().anyMatch(node -> node.pid() != 0 || Files.exists(data(node.index())))) {
+        if (nodes().stream().anyMatch(node -> node.pid() != 0 || !Files.notExists(data(node.index())))) {
             return false;
         }
         file.create(settings);
@@ -369,7 +369,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public boolean isSecured() {
-        return Files.exists(authorityIn(dir));
+        return !Files.notExists(authorityIn(dir));
     }
 
     /// Those of its administrator.
@@ -459,6 +459,11 @@ public final class LocalCluster implements AutoCloseable {
 
     public Health health() {
         return Health.ask(admins, addresses());
+    }
+
+    /// Ends a cold start that waits for the list of nodes, as `landfall resume` does, and returns any refusal.
+    public Optional<String> offerTheList() {
+        return startup.offerTheList();
     }
 
     /// Waits until all the [#members] serve.

@@ -1,10 +1,7 @@
 package io.landfall.local;
 
-import io.grpc.StatusRuntimeException;
-import io.landfall.api.GroupStatus;
 import io.landfall.api.NodeInfo;
 import io.landfall.api.NodeStatus;
-import io.landfall.api.ProceedWithoutRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -46,35 +43,32 @@ record Startup(ClusterFile file, NodeProcesses processes, Admins admins) {
                 processes.kill(List.of(node));
                 file.update(content -> content.with(node.asRetired()));
             } else if (node.index() < file.read().settings().nodes() || !mentions.isEmpty()) {
-                await(node.index(), "serve", status -> {
-                    if (status.getWaitingForCount() > 0) {
-                        ruleOutUnlistedNodes();
-                    }
-                    return status.getState() == NodeStatus.State.SERVING;
-                });
+                awaitServing(node.index());
             }
         }
     }
 
-    /// A cold start with a lost disk asks whether the cluster has nodes that it does not list. `cluster.json` has them
-    /// all, and is on no node's disk.
-    private void ruleOutUnlistedNodes() {
-        List<String> members =
-                file.read().members().stream().map(LocalNode::api).toList();
-        Health health = Health.ask(admins, members);
-        boolean asks = health.groups().stream()
-                .anyMatch(
-                        group -> group.name().equals("directory/0") && group.loss() == GroupStatus.Loss.MAY_HAVE_MOVED);
-        if (!asks || !health.nodes().stream().map(NodeInfo::getApi).toList().containsAll(members)) {
-            return;
+    /// Does what a deployment's timer does, and returns any refusal. `cluster.json` is on no node's disk.
+    Optional<String> offerTheList() {
+        Map<String, NodeStatus> statuses = statuses();
+        if (statuses.values().stream().allMatch(status -> status.getAwaitsOrderInRun() == 0)) {
+            return Optional.empty();
         }
-        for (String address : health.reachable()) {
-            try {
-                var _ = admins.at(address).proceedWithout(ProceedWithoutRequest.getDefaultInstance());
-            } catch (StatusRuntimeException _) {
-                // If the others cannot go on without this one, they are still asking at the next look.
-            }
-        }
+        List<String> listed = file.read().members().stream()
+                .map(LocalNode::api)
+                .filter(api -> !hasYetToJoin(api, statuses))
+                .toList();
+        Resumption resumption = new Resumption(admins, listed, false);
+        resumption.offer();
+        return resumption.refusal();
+    }
+
+    private static boolean hasYetToJoin(String api, Map<String, NodeStatus> statuses) {
+        return statuses.get(api) instanceof NodeStatus own
+                && own.getState() == NodeStatus.State.EMPTY
+                && statuses.values().stream()
+                        .flatMap(status -> status.getNodesList().stream())
+                        .noneMatch(node -> node.getApi().equals(api));
     }
 
     void awaitAnswer(int index) {
@@ -82,7 +76,13 @@ record Startup(ClusterFile file, NodeProcesses processes, Admins admins) {
     }
 
     void awaitServing(int index) {
-        await(index, "serve", status -> status.getState() == NodeStatus.State.SERVING);
+        await(index, "serve", status -> {
+            boolean serves = status.getState() == NodeStatus.State.SERVING;
+            if (!serves) {
+                var _ = offerTheList();
+            }
+            return serves;
+        });
     }
 
     private void await(int index, String verb, Predicate<NodeStatus> wanted) {
@@ -95,7 +95,8 @@ record Startup(ClusterFile file, NodeProcesses processes, Admins admins) {
         });
         if (!reached) {
             String state =
-                    admins.status(node.api(), false).map(Startup::describe).orElse("silent");
+                    admins.status(node.api(), false).map(Startup::describe).orElse("silent")
+                            + offerTheList().map(why -> ", and " + why).orElse("");
             throw new ClusterException("node %d did not %s within %d minutes: it is %s (see %s)"
                     .formatted(index, verb, LIMIT.toMinutes(), state, node.log()));
         }

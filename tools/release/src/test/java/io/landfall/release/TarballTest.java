@@ -115,9 +115,12 @@ class TarballTest {
     @Test
     void systemdAcceptsItsUnit() throws Exception {
         assumeTrue(Files.exists(Path.of("/usr/bin/systemd-analyze")), "systemd is not installed");
-        Path unit = home.resolve("systemd/landfall.service");
-        Files.writeString(unit, Files.readString(unit).replace("/opt/landfall", home.toString()));
-        assertThat(run("/usr/bin/systemd-analyze", "verify", unit.toString())).doesNotContain("landfall");
+        for (String name : List.of("landfall.service", "landfall-resume.service", "landfall-resume.timer")) {
+            Path unit = home.resolve("systemd").resolve(name);
+            Files.writeString(unit, Files.readString(unit).replace("/opt/landfall", home.toString()));
+            assertThat(run("/usr/bin/systemd-analyze", "verify", unit.toString()))
+                    .doesNotContain("landfall");
+        }
     }
 
     private ProcessBuilder command(String... words) {

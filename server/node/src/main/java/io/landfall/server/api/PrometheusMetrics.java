@@ -153,6 +153,10 @@ final class PrometheusMetrics {
                 status.getGroupsCatchingUp());
         gauge("groups_moving", "Its groups that are changing members.", status.getGroupsMoving());
         gauge("waiting_for", "Nodes that a cold start waits for.", status.getWaitingForCount());
+        gauge(
+                "awaiting_order",
+                "1 while a cold start waits for `landfall resume`.",
+                status.getAwaitsOrderInRun() == 0 ? 0 : 1);
     }
 
     private void addNode() {

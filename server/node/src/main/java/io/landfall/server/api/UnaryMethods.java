@@ -31,6 +31,7 @@ import io.landfall.api.ProceedWithoutRequest;
 import io.landfall.api.ReadRequest;
 import io.landfall.api.ReadResponse;
 import io.landfall.api.ReplaceRequest;
+import io.landfall.api.ResumeRequest;
 import io.landfall.api.Retention;
 import io.landfall.api.RevokeRequest;
 import io.landfall.api.ScanRequest;
@@ -117,6 +118,7 @@ final class UnaryMethods {
                 backend.nodeService().proceedWithout(Set.copyOf(proceed.getNodesList()));
                 yield backend.status(false);
             }
+            case ResumeRequest order -> backend.nodeService().resume(order).thenCompose(_ -> backend.status(false));
             case RevokeRequest revoke ->
                 changeDirectory(
                         headers,

@@ -208,6 +208,11 @@ public final class CatalogCache {
         opinions.goOnWithout(nodes);
     }
 
+    /// The nodes that the operator has named to this process since the directory last answered it.
+    public Set<Integer> namedNodes() {
+        return opinions.named();
+    }
+
     /// False while the disk may have forgotten that some groups were placed here. That is also so in a process that has
     /// outbid another, to which they may have been given.
     public boolean knowsItsGroups() {

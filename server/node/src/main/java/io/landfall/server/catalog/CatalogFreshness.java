@@ -49,6 +49,10 @@ final class CatalogFreshness {
         named.addAll(nodes);
     }
 
+    synchronized Set<Integer> named() {
+        return Set.copyOf(named);
+    }
+
     synchronized void recordedWithout(Set<Integer> nodes) {
         closed = nodes;
     }

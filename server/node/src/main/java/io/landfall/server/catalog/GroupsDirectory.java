@@ -8,9 +8,13 @@ import io.landfall.server.gateway.Gateway;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// Answers the groups' questions about where they live, from this node's cache.get().
 final class GroupsDirectory implements Groups.Directory {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupsDirectory.class);
+
     /// The directory answers after a round that waits for its logs. If those are slow, a move must still get its
     /// answer.
     private static final long PLACEMENT_NANOS = SECONDS.toNanos(15);
@@ -61,6 +65,14 @@ final class GroupsDirectory implements Groups.Directory {
     @Override
     public void search(int group, Consumer<Groups.Whereabouts> found) {
         own.loop().execute(() -> search.run(byDirectory -> found.accept(cache.whereabouts(group, byDirectory))));
+    }
+
+    @Override
+    public void noteDoubt(int group) {
+        if (group == Catalog.DIRECTORY) {
+            LOG.warn("A cold start is waiting for your list of the cluster's nodes. Start them all, and unless a timer"
+                    + " does so, run: landfall resume --hosts FILE");
+        }
     }
 
     @Override

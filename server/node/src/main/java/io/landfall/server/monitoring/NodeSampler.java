@@ -13,6 +13,7 @@ import io.landfall.replication.Groups;
 import io.landfall.replication.health.Symptom;
 import io.landfall.replication.loop.Loop;
 import io.landfall.server.catalog.CatalogCache;
+import io.landfall.server.catalog.ResumeOrders;
 import io.landfall.server.group.ContentionStats;
 import io.landfall.server.group.GroupActivity;
 import io.landfall.server.group.LocalGroups;
@@ -142,6 +143,7 @@ public final class NodeSampler {
                         .setId(self)
                         .setState(stopping ? NodeOverview.State.STOPPING : state)
                         .setShunned(groups.shunnedFor().map(Symptom::label).orElse(""))
+                        .setAwaitsOrder(ResumeOrders.directoryBlockage(held).endsWithAnOrder())
                         .setGroupsHeld(held.size())
                         .setGroupsLed(led));
     }

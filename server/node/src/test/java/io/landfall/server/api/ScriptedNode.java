@@ -16,6 +16,7 @@ import io.landfall.api.NodeStatus;
 import io.landfall.api.Outcome;
 import io.landfall.api.PreferLeadersRequest;
 import io.landfall.api.ReplaceRequest;
+import io.landfall.api.ResumeRequest;
 import io.landfall.api.Retention;
 import io.landfall.server.NodeService;
 import io.landfall.server.budget.MemoryBudget;
@@ -168,6 +169,11 @@ final class ScriptedNode implements Backend, NodeService, AutoCloseable {
     @Override
     public boolean isRevoked(String tokenId) {
         return revoked.contains(tokenId);
+    }
+
+    @Override
+    public CompletableFuture<Void> resume(ResumeRequest order) {
+        return CompletableFuture.completedFuture(null);
     }
 
     @Override

@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
 /// Looks for a later configuration than any that the answers to a [RecoveryProbe] name.
 ///
 /// A majority of a configuration has recorded the change that ended it. But members that have left do not count among
-/// the group's bad disks, so two of that majority may be empty and the third old, while the rest were down at the
-/// time. Those five look like a group with two lost disks. Only nodes outside them can show that it has moved on.
+/// the group's bad disks, so all of that majority may be empty or old, while the rest were down at the time. Those five
+/// look like a group after a power cut. Only memory outside them can show that it has moved on: the directory's, or for
+/// the directory itself the operator's.
 final class ConfigurationSearch {
     private final RaftMember member;
     private final RaftWorker worker;
@@ -47,7 +48,7 @@ final class ConfigurationSearch {
 
     /// Nodes that may vote in a later configuration. A verdict waits for them as it does for members.
     Set<Integer> suspects(Configuration known) {
-        Set<Integer> nodes = new TreeSet<>();
+        Set<Integer> nodes = new TreeSet<>(member.recovery().holders());
         if (found != null) {
             nodes.addAll(found.members());
             found.dropped().stream()

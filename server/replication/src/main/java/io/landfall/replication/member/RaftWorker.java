@@ -181,6 +181,10 @@ public final class RaftWorker {
         directory.search(member.group(), whereabouts -> loop.execute(() -> found.accept(whereabouts)));
     }
 
+    void reportDoubt(RaftMember member) {
+        directory.noteDoubt(member.group());
+    }
+
     boolean isUnused() {
         return directory.isUnused();
     }
@@ -201,6 +205,12 @@ public final class RaftWorker {
 
     public void excuse(Set<Integer> nodes) {
         members.forEach(member -> member.recovery().excuse(nodes));
+    }
+
+    public void resume(int group, long run, Set<Integer> holders) {
+        if (byGroup.get(group) instanceof RaftMember member) {
+            member.recovery().resume(run, holders);
+        }
     }
 
     public Set<Integer> closedNodes(int group) {

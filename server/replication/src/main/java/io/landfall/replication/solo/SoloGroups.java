@@ -247,6 +247,9 @@ public final class SoloGroups implements Groups {
     public void proceedWithout(Set<Integer> nodes) {}
 
     @Override
+    public void resume(int group, long run, Set<Integer> holders) {}
+
+    @Override
     public void consult(Directory directory) {}
 
     @Override

@@ -23,7 +23,7 @@ final class HttpAbuses {
 
     /// They change the cluster, so they get only bodies that must be refused.
     private static final List<String> ADMIN_ROUTES =
-            List.of("form", "replace", "join", "drain", "proceed-without", "revoke", "retention", "faults");
+            List.of("form", "replace", "join", "drain", "proceed-without", "resume", "revoke", "retention", "faults");
 
     private final Target target;
     private final byte[] spaces = bytes(" ".repeat(Target.MOST_REQUEST_BYTES + 1));

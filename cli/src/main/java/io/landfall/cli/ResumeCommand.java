@@ -1,0 +1,54 @@
+package io.landfall.cli;
+
+import io.landfall.api.NodeStatus;
+import io.landfall.local.Admins;
+import io.landfall.local.Health;
+import io.landfall.local.Resumption;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "resume",
+        description = {
+            "Lets a cluster go on after a power cut, if its nodes are the ones that you list. Harmless to repeat.",
+            "Take the list from your inventory, never from status or from a node's disk: old disks list the nodes of"
+                    + " their own time. Run it from a timer, and a power cut needs nobody.",
+            "Exits with 0 once the cluster serves."
+        })
+final class ResumeCommand implements Callable<Integer> {
+    @Mixin
+    NodeList nodes = new NodeList();
+
+    @Option(names = "--wait", paramLabel = "S", description = "Seconds to wait until it serves (default: 60).")
+    int waitSeconds = 60;
+
+    @Option(names = "--json", description = "Prints the status as JSON.")
+    boolean json;
+
+    @Override
+    public Integer call() {
+        List<String> listed = nodes.addresses("resume");
+        try (Admins admins = new Admins()) {
+            if (!json && allServe(admins.statuses(listed, false).values())) {
+                System.out.println("The cluster serves, and needs no order.");
+                return 0;
+            }
+            boolean serving = new Resumption(admins, listed, false)
+                    .offerUntil(
+                            Duration.ofSeconds(waitSeconds),
+                            () -> !admins.statuses(listed, false).isEmpty()
+                                    && Health.ask(admins, listed).isServing());
+            new StatusReport(Health.ask(admins, listed)).print(json);
+            return serving ? 0 : 1;
+        }
+    }
+
+    private static boolean allServe(Collection<NodeStatus> answers) {
+        return !answers.isEmpty() && answers.stream().allMatch(status -> status.getState() == NodeStatus.State.SERVING);
+    }
+}
