@@ -24,4 +24,6 @@ Now the directory's own members are never in doubt, so there is nearly always so
 
 **Tests.** All three of `EmptiedCellTest` fail without the fix.
 
-**Left.** Up to two of the directory's members may be empty themselves. They and a third emptied node could be a new group's majority, if the directory's other members are silent or full.
+**A second gap,** found by reading. Up to two of the directory's members may be empty themselves. They and a third emptied node could be a new group's majority, if another of the directory's members was silent or full.
+Now a creation also waits if it would take a node in doubt, and three founders in all have a group with no leader since their runs began. Beside a silent member of the directory, that can hold creations up for as long as such a group has no leader.
+`CreationTest.twoOfTheDirectorysMembers…` fails without it.

@@ -173,6 +173,7 @@ final class PlacementScheduler {
                                 .filter(hasKnownRun.and(this::hasItsDisk))
                                 .count()
                         >= majority()
+                && !restarted.mostMayLackTheirDisks(group.members(), catalog)
                 && group.members().stream().map(catalog.nodes()::get).noneMatch(isFullForNewGroups());
         return canBeBorn ? Optional.of(group) : Optional.empty();
     }

@@ -3,9 +3,9 @@ package io.landfall.core.directory;
 import io.landfall.core.directory.Catalog.Group;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /// The nodes that may have been started without their disks: each is in a new run, and one of its groups has reported
 /// no leader since.
@@ -41,11 +41,25 @@ final class RestartedNodes {
         }
     }
 
-    /// The directory's members are never in doubt. It leads from their disks, and a group's record shares their fate.
+    /// The directory leads from its members' disks, so at most two of those are in doubt, and a group can bear that.
     boolean mayLackItsDisk(int node, Catalog catalog) {
-        Predicate<Integer> holds =
-                group -> catalog.groups().get(group).members().contains(node);
-        return !holds.test(Catalog.DIRECTORY)
-                && unledGroups.getOrDefault(node, Set.of()).stream().anyMatch(holds);
+        return !holds(node, Catalog.DIRECTORY, catalog) && hasAnUnledGroup(node, catalog);
+    }
+
+    /// Two of the directory's members and one other node are enough.
+    boolean mostMayLackTheirDisks(List<Integer> members, Catalog catalog) {
+        long others =
+                members.stream().filter(node -> mayLackItsDisk(node, catalog)).count();
+        long all =
+                members.stream().filter(node -> hasAnUnledGroup(node, catalog)).count();
+        return others > 0 && all > members.size() / 2;
+    }
+
+    private boolean hasAnUnledGroup(int node, Catalog catalog) {
+        return unledGroups.getOrDefault(node, Set.of()).stream().anyMatch(group -> holds(node, group, catalog));
+    }
+
+    private static boolean holds(int node, int group, Catalog catalog) {
+        return catalog.groups().get(group).members().contains(node);
     }
 }

@@ -44,6 +44,32 @@ class CreationTest {
         }
     }
 
+    /// One of the directory's members is silent, so the sixth node is as good a choice as that one.
+    @Test
+    void twoOfTheDirectorysMembersAndAThirdRestartedNodeFoundNothingUntilTheirGroupsAreLed() {
+        Catalog six = found(6, id -> node(id, "", "m" + id), 6, 0);
+        List<Integer> directory = six.groups().getFirst().members();
+        int sixth = IntStream.range(0, 6)
+                .filter(id -> !directory.contains(id))
+                .findFirst()
+                .orElseThrow();
+        List<Integer> restarted = List.of(directory.get(0), directory.get(1), sixth);
+        Predicate<Integer> answers = node -> !node.equals(directory.getLast());
+        PlacementScheduler scheduler = new PlacementScheduler(six, BalancingSettings.defaults(), 0, _ -> {}, _ -> {});
+        scheduler.decide(
+                restarted.stream().map(node -> new Catalog.Run(node, 77)).toList());
+
+        IntStream.range(0, 12).forEach(i -> scheduler.create("early" + i, answers));
+        assertThat(scheduler.catalog().collections())
+                .noneMatch(group -> group.members().containsAll(restarted));
+
+        List<Report.Led> led = six.groups().stream()
+                .map(group -> new Report.Led(group.id(), 1, group.members(), 0))
+                .toList();
+        scheduler.reported(sixth, new Report(scheduler.catalog().version(), 5000, led));
+        assertThat(IntStream.range(0, 12)).allMatch(i -> scheduler.create("late" + i, answers));
+    }
+
     private void assertCreatedInTheOtherCell(Predicate<Integer> hasKnownRun) {
         PlacementScheduler scheduler =
                 new PlacementScheduler(founded, BalancingSettings.defaults(), 0, _ -> {}, _ -> {});
