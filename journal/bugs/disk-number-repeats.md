@@ -11,6 +11,9 @@ We did not widen the number, since a run is one `long` in every message, fence a
 
 **Cost.** Up to 257 more bytes in that record, under a new kind. A founder that has never been confirmed counts as a lost disk after 33 reboots, or if an earlier format recorded a reboot since the birth.
 
-**What is left.** Where a birth names no run, peers still tell a change of disk by its number. A repeat there matters only if none of them has recorded that the node took part.
+**The same mistake elsewhere.** A disk that has outbid a copy of itself has several numbers. After damage it avoided only the last, so a member that was confirmed under another could miss its loss. It now avoids them all (`DiskNumberTest`).
+
+**What is left.** Where a birth names no run, peers still tell a change of disk by its number. A repeat there matters only if three disks are lost, neither survivor has recorded that the node took part, and its empty disk was rebooted more often than the last before it met them.
+Counting every new run as a change of disk would close that, but would stop groups for good that have lost only two.
 
 **Test.** `OldDiskRuleTest.anEmptyDiskThatDrawsTheNumberOfTheFoundersDiskHasStillLostData`.

@@ -50,6 +50,15 @@ public final class NodeIncarnation {
             earlier.forEach(out::writeLong);
         }
 
+        /// None of its numbers, since a member that was confirmed under one would take itself to have lost nothing.
+        int anotherDisk(RandomGenerator random) {
+            int disk;
+            do {
+                disk = (diskOf(run) + random.nextInt(1, 1 << DISK_BITS)) % (1 << DISK_BITS);
+            } while (disks.contains(disk));
+            return disk;
+        }
+
         /// A later run, in which the disk still holds all that it did.
         private Saved followedBy(long next) {
             return new Saved(
@@ -114,7 +123,7 @@ public final class NodeIncarnation {
         } else if (last == NONE) {
             begin(Saved.NOTHING.followedBy(drawn));
         } else if (knownToHaveForgotten) {
-            begin(Saved.NOTHING.followedBy(above(last, anotherDisk(last, random), random)));
+            begin(Saved.NOTHING.followedBy(above(last, saved.anotherDisk(random), random)));
         } else {
             begin(saved.followedBy(above(last, diskOf(last), random)));
         }
@@ -141,10 +150,6 @@ public final class NodeIncarnation {
     /// a disk, or from empty ones, so the second to be heard of has to outbid the first.
     static boolean isOrFollows(long run, long known) {
         return run == known || countOf(run) > countOf(known);
-    }
-
-    private static int anotherDisk(long run, RandomGenerator random) {
-        return (diskOf(run) + random.nextInt(1, 1 << DISK_BITS)) % (1 << DISK_BITS);
     }
 
     /// Two runs with the same disk have no sign between them that anything was lost.
@@ -224,7 +229,7 @@ public final class NodeIncarnation {
         }
         LOG.info("Peers know of a later run of this node. It will recover from them before it takes part.");
         // Two copies of one disk take different numbers, so that the note of one says nothing about the other.
-        int disk = diskOf(highest) == diskOf(run) ? anotherDisk(highest, random) : diskOf(run);
+        int disk = diskOf(highest) == diskOf(run) ? current.anotherDisk(random) : diskOf(run);
         giveUpFor(above(highest, disk, random));
         return true;
     }
