@@ -97,8 +97,8 @@ final class ExportLines {
         return JSON.writeValueAsString(facts.toArray(UnderWay[]::new));
     }
 
-    static String print(Part part) throws IOException {
-        return PRINTER.print(part);
+    static String print(Message message) throws IOException {
+        return PRINTER.print(message);
     }
 
     static String of(byte[] records, int group) {

@@ -66,7 +66,7 @@ public final class LedgerRecord {
                 : name.laterLosses.withFirst(name.outcome);
     }
 
-    private static TransactionOutcome lossOf(IdRow.Declined declined) {
+    static TransactionOutcome lossOf(IdRow.Declined declined) {
         return TransactionOutcome.lost(Reason.DECLINED, List.of()).stamped(declined.stamp());
     }
 

@@ -43,13 +43,19 @@ public final class OutcomeMapper {
 
     /// A loss has no advice yet, since that depends on its name's fate: see [FateMapper].
     static io.landfall.api.Outcome.Builder of(TransactionId id, TransactionOutcome outcome, Catalog catalog) {
+        return of(id, outcome, namesIn(catalog));
+    }
+
+    /// @param names of collections, by group
+    public static io.landfall.api.Outcome.Builder of(
+            TransactionId id, TransactionOutcome outcome, IntFunction<String> names) {
         io.landfall.api.Outcome.Builder out =
                 io.landfall.api.Outcome.newBuilder().setIdBytes(ResponseMapper.wrap(id.bytes()));
         out.setWithoutRevisions(outcome.lacksRevisions());
         for (TransactionOutcome.Share part : outcome.parts()) {
-            String collection = requireNonNull(catalog.group(part.collection())).name();
+            String collection = names.apply(part.collection());
             PartState shown = out.getWithoutRevisions() ? new PartState.Committed(0) : part.partState();
-            out.addParts(part(outcome.kind(), shown, catalog).setCollection(collection));
+            out.addParts(part(outcome.kind(), shown, names).setCollection(collection));
         }
         switch (outcome.kind()) {
             case COMMITTED -> out.setOutcome(io.landfall.api.Outcome.Kind.COMMITTED);
@@ -100,7 +106,8 @@ public final class OutcomeMapper {
         return out;
     }
 
-    private static PartOutcome.Builder part(TransactionOutcome.Kind kind, PartState partState, Catalog catalog) {
+    private static PartOutcome.Builder part(
+            TransactionOutcome.Kind kind, PartState partState, IntFunction<String> names) {
         PartOutcome.Builder out = PartOutcome.newBuilder().setState(PartOutcome.State.NOT_LANDED);
         return switch (partState) {
             case PartState.Committed(long revision)
@@ -120,7 +127,7 @@ public final class OutcomeMapper {
                         .setKeyBytes(ResponseMapper.wrap(InternalKeys.shown(key)))
                         .addAllActions(
                                 kind == TransactionOutcome.Kind.PARTIAL && body.length > 0
-                                        ? actions(body, namesIn(catalog))
+                                        ? actions(body, names)
                                         : List.of());
             case PartState.Staged _ -> out.setState(PartOutcome.State.STAGED);
             case PartState.Absent _, PartState.Revoked _ ->

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /// What a file that a member set aside turned out to hold.
@@ -30,22 +31,26 @@ public record SetAsideCopy(
     /// Shows the visitor each change in the file, oldest first. A change may need its key's row, so the file is first
     /// loaded into a store in the temporary folder.
     public static SetAsideCopy read(Path file, Consumer<Change> visitor) throws IOException {
+        return load(file, (rows, entries) -> {
+            boolean isCollection = SavedChanges.isCollection(rows);
+            List<String> holes = isCollection ? show(rows, visitor) : List.of();
+            return new SetAsideCopy(
+                    hasRows(rows), isCollection, entries.length > 0, new RevisionAges(rows).prunedThrough(), holes);
+        });
+    }
+
+    /// @param reader is given the file's rows and its log entries
+    static <T> T load(Path file, BiFunction<GroupRows.View, byte[], T> reader) throws IOException {
         Path scratch = Files.createTempDirectory("landfall-set-aside");
         try (Store store = RocksStore.open(scratch, _ -> {})) {
             byte[] entries = SetAsideFile.load(file, store.startImport(GROUP));
-            boolean isCollection = store.readNow(GROUP, stored -> SavedChanges.isCollection(StoredRows.view(stored)));
-            List<String> holes =
-                    isCollection ? store.readNow(GROUP, stored -> show(StoredRows.view(stored), visitor)) : List.of();
-            boolean hasRows = store.readNow(GROUP, stored -> hasRows(StoredRows.view(stored)));
-            long prunedThrough =
-                    store.readNow(GROUP, stored -> new RevisionAges(StoredRows.view(stored)).prunedThrough());
-            return new SetAsideCopy(hasRows, isCollection, entries.length > 0, prunedThrough, holes);
+            return store.readNow(GROUP, stored -> reader.apply(StoredRows.view(stored), entries));
         } finally {
             new FileTree.Local().delete(scratch);
         }
     }
 
-    private static boolean hasRows(GroupRows.View rows) {
+    static boolean hasRows(GroupRows.View rows) {
         AtomicBoolean found = new AtomicBoolean();
         for (GroupRows.Table table : GroupRows.Table.values()) {
             rows.scan(table, new byte[0], (_, _) -> {

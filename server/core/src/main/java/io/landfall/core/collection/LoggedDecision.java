@@ -2,6 +2,7 @@ package io.landfall.core.collection;
 
 import io.landfall.core.model.Part;
 import io.landfall.core.model.PartState;
+import io.landfall.core.model.RestoreProgress;
 import io.landfall.core.model.Ticket;
 import io.landfall.core.model.TransactionHeader;
 import io.landfall.core.model.Watermark;
@@ -10,7 +11,7 @@ import io.landfall.core.wire.Numbering;
 import java.util.ArrayList;
 import java.util.List;
 
-/// What a collection's log says of one part, for tests that judge by the log.
+/// What a collection's log says of one part, for readers that have no replica to apply it to.
 public sealed interface LoggedDecision {
     Ticket ticket();
 
@@ -52,6 +53,11 @@ public sealed interface LoggedDecision {
                 case AGE -> {
                     var _ = in.number();
                     var _ = in.number();
+                }
+                case TIMER_CLOCK -> in.skipNumbers(1);
+                case LOAD -> {
+                    var _ = RestoreProgress.read(in);
+                    in.skipArray();
                 }
                 case FREEZE -> {
                     var _ = Ticket.read(in);

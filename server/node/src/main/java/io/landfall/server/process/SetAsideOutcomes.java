@@ -1,0 +1,107 @@
+package io.landfall.server.process;
+
+import io.landfall.api.Outcome;
+import io.landfall.api.PartOutcome;
+import io.landfall.core.collection.LoggedDecision;
+import io.landfall.core.collection.OfflineCollection;
+import io.landfall.core.collection.SavedChanges;
+import io.landfall.core.directory.Catalog;
+import io.landfall.core.ledger.LoggedOutcomes;
+import io.landfall.core.model.Part;
+import io.landfall.core.model.Ticket;
+import io.landfall.core.model.TransactionId;
+import io.landfall.core.runtime.GroupRows;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import io.landfall.replication.member.SetAsideEntries;
+import io.landfall.server.calls.OutcomeMapper;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/// What a set-aside copy knows of transactions, beyond a collection's saved changes.
+public final class SetAsideOutcomes {
+    public enum Kind {
+        COLLECTION,
+        LEDGER,
+        UNKNOWN
+    }
+
+    /// For an end whose beginning was in rows that are lost.
+    private static final TransactionId UNKNOWN = new TransactionId(Bytes.EMPTY, 1);
+
+    private SetAsideOutcomes() {}
+
+    /// @param ifNoRows what to take a file for that has only log entries
+    public static void read(Path file, Kind ifNoRows, Consumer<Outcome> visitor) throws IOException {
+        if (String.valueOf(file.getFileName()).startsWith("group-" + Catalog.DIRECTORY + ".")) {
+            throw new IOException(file + " is a copy of the directory, which has no transactions");
+        }
+        try {
+            if (SetAsideCopy.load(file, (rows, entries) -> read(rows, entries, ifNoRows, visitor)) == Kind.UNKNOWN) {
+                throw new IOException(
+                        file + " has no rows to tell its kind by: add --kind collection or --kind ledger");
+            }
+        } catch (Decoder.Malformed e) {
+            throw new IOException(file + " is another kind of group's copy: check --kind", e);
+        }
+    }
+
+    private static Kind read(GroupRows.View rows, byte[] entries, Kind ifNoRows, Consumer<Outcome> visitor) {
+        Kind ofRows = SavedChanges.isCollection(rows) ? Kind.COLLECTION : Kind.LEDGER;
+        Kind kind = SetAsideCopy.hasRows(rows) ? ofRows : ifNoRows;
+        switch (kind) {
+            case COLLECTION -> ofCollection(rows, SetAsideEntries.payloads(entries), visitor);
+            case LEDGER -> ofShard(rows, SetAsideEntries.payloads(entries), visitor);
+            case UNKNOWN -> {}
+        }
+        return kind;
+    }
+
+    private static void ofShard(GroupRows.View rows, List<byte[]> entries, Consumer<Outcome> visitor) {
+        LoggedOutcomes.forEach(
+                rows,
+                entries,
+                (id, outcome) ->
+                        visitor.accept(OutcomeMapper.of(id == null ? UNKNOWN : id, outcome, StoppedNode::standInName)
+                                .clearMessage()
+                                .build()));
+    }
+
+    /// Gives each part that the entries end, and then each that stays open, as an outcome with that part and no kind.
+    private static void ofCollection(GroupRows.View rows, List<byte[]> entries, Consumer<Outcome> visitor) {
+        Map<Ticket, Outcome.Builder> open = new LinkedHashMap<>();
+        for (OfflineCollection.Open part : new OfflineCollection(0, rows).openParts()) {
+            open.put(part.ticket(), staged(part.header().id(), Part.decode(part.body())));
+        }
+        entries.stream().flatMap(entry -> LoggedDecision.allOf(entry).stream()).forEachOrdered(decision -> {
+            if (decision instanceof LoggedDecision.Staged part) {
+                open.put(part.ticket(), staged(part.header().id(), part.part()));
+            } else if (decision instanceof LoggedDecision.Committed(Ticket ticket, long revision)) {
+                Outcome.Builder ended = Objects.requireNonNullElse(open.remove(ticket), staged(UNKNOWN, Part.EMPTY));
+                ended.getPartsBuilder(0).setState(PartOutcome.State.LANDED).setRevision(revision);
+                visitor.accept(ended.build());
+            } else if (decision instanceof LoggedDecision.Barred
+                    && open.remove(decision.ticket()) instanceof Outcome.Builder ended) {
+                ended.getPartsBuilder(0).setState(PartOutcome.State.NOT_LANDED);
+                visitor.accept(ended.build());
+            }
+        });
+        open.values().forEach(part -> visitor.accept(part.build()));
+    }
+
+    private static Outcome.Builder staged(TransactionId id, Part part) {
+        Encoder body = new Encoder();
+        part.write(body);
+        return Outcome.newBuilder()
+                .setId(id.toString())
+                .addParts(PartOutcome.newBuilder()
+                        .setState(PartOutcome.State.STAGED)
+                        .addAllActions(OutcomeMapper.actions(body.toArray(), StoppedNode::standInName)));
+    }
+}
