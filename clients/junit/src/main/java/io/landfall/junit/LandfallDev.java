@@ -6,8 +6,11 @@ import io.landfall.client.Landfall;
 import io.landfall.client.Outcome;
 import io.landfall.client.Settings;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
@@ -34,7 +37,11 @@ public final class LandfallDev implements BeforeAllCallback, AfterAllCallback, B
 
     private final String command;
     private final List<String> collections;
-    private volatile @Nullable Running running;
+    private final List<Running> nodes = new CopyOnWriteArrayList<>();
+
+    /** The classes and the test that a thread is running, innermost first. Concurrent ones may share this object. */
+    @SuppressWarnings("ThreadLocalUsage")
+    private final ThreadLocal<Deque<ExtensionContext>> entered = ThreadLocal.withInitial(ArrayDeque::new);
 
     private LandfallDev(String command, List<String> collections) {
         this.command = command;
@@ -70,34 +77,68 @@ public final class LandfallDev implements BeforeAllCallback, AfterAllCallback, B
      * @throws IllegalStateException if no partial came of it, and says why
      */
     public Outcome.Partial makePartial(String collection, Runnable booking, Draft rival) {
+        ExtensionContext owner = running().owner;
+        Runnable onThisNode = () -> {
+            entered.get().push(owner);
+            try {
+                booking.run();
+            } finally {
+                entered.get().pop();
+            }
+        };
         try (Overtaking overtaking = new Overtaking(address(), client(), collection)) {
-            return overtaking.run(booking, rival);
+            return overtaking.run(onThisNode, rival);
         }
     }
 
     private Running running() {
-        Running now = running;
-        if (now == null) {
-            throw new IllegalStateException("landfall dev is not running: mark the field with @RegisterExtension.");
-        }
-        return now;
+        return Optional.ofNullable(entered.get().peek()).flatMap(this::nodeOf).orElseGet(this::onlyNode);
     }
 
-    private synchronized void start(ExtensionContext owner) {
-        if (running == null) {
+    private Optional<Running> nodeOf(ExtensionContext context) {
+        for (Running node : nodes) {
+            if (isWithin(context, node.owner)) {
+                return Optional.of(node);
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static boolean isWithin(ExtensionContext context, ExtensionContext owner) {
+        return context.equals(owner)
+                || context.getParent().filter(parent -> isWithin(parent, owner)).isPresent();
+    }
+
+    private Running onlyNode() {
+        List<Running> now = List.copyOf(nodes);
+        if (now.size() != 1) {
+            throw new IllegalStateException(
+                    now.isEmpty()
+                            ? "landfall dev is not running: mark the field with @RegisterExtension."
+                            : "Concurrent tests share this field: call client() or address() on the test's own thread.");
+        }
+        return now.get(0);
+    }
+
+    private void start(ExtensionContext context) {
+        if (nodeOf(context).isEmpty()) {
             DevProcess process = new DevProcess(command, collections);
             Settings settings =
                     Settings.defaults().withCredentials(Credentials.none()).withHold(SHORT_HOLD);
-            running = new Running(owner, process, Landfall.connect(process.address(), settings));
+            nodes.add(new Running(context, process, Landfall.connect(process.address(), settings)));
         }
+        entered.get().push(context);
     }
 
-    private synchronized void stop(ExtensionContext owner) {
-        Running now = running;
-        if (now != null && now.owner.equals(owner)) {
-            running = null;
-            now.client.close();
-            now.process.close();
+    private void stop(ExtensionContext context) {
+        entered.get().remove(context);
+        for (Running node : nodes) {
+            if (node.owner.equals(context)) {
+                nodes.remove(node);
+                node.client.close();
+                node.process.close();
+                return;
+            }
         }
     }
 

@@ -8,11 +8,16 @@ import io.landfall.client.Draft;
 import io.landfall.client.Landfall;
 import io.landfall.client.Outcome;
 import io.landfall.junit.LandfallDev;
+import java.lang.reflect.Proxy;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /// As an application's tests use it.
@@ -71,6 +76,38 @@ class JunitExtensionTest {
         assertThatThrownBy(() -> start(wrong.withCommand(Command.LANDFALL))).hasMessageContaining("landfall: ");
         assertThatThrownBy(() -> start(wrong.withCommand("./no-such-command")))
                 .hasMessageContaining("LANDFALL_COMMAND");
+    }
+
+    /// Two classes that inherit one static field, or two methods of a class that has one instance.
+    @Test
+    void concurrentUsersOfOneFieldHaveANodeEach() throws Exception {
+        LandfallDev shared = LandfallDev.withCollections("orders").withCommand(Command.LANDFALL);
+        ExtensionContext first = newContext();
+        ExtensionContext second = newContext();
+        try (ExecutorService other = Executors.newSingleThreadExecutor()) {
+            try {
+                shared.beforeEach(first);
+                other.submit(() -> shared.beforeEach(second)).get();
+                shared.client().transact("first", tx -> tx.put("orders", "k", 1));
+                shared.afterEach(first);
+
+                assertThat(other.submit(() -> shared.client().read("orders", "k"))
+                                .get()
+                                .getRevision())
+                        .isZero();
+            } finally {
+                shared.afterEach(first);
+                other.submit(() -> shared.afterEach(second)).get();
+            }
+        }
+    }
+
+    /// It knows only that it has no parent.
+    private static ExtensionContext newContext() {
+        return (ExtensionContext) Proxy.newProxyInstance(
+                ExtensionContext.class.getClassLoader(),
+                new Class<?>[] {ExtensionContext.class},
+                (self, method, args) -> method.getName().equals("equals") ? self == args[0] : Optional.empty());
     }
 
     @SuppressWarnings("NullAway")
