@@ -17,6 +17,8 @@ import io.landfall.core.model.KeyState;
 import io.landfall.core.model.ProvisionalRevisions;
 import io.landfall.core.model.Value;
 import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
 import io.landfall.server.common.ApiException;
 import io.landfall.server.common.RequestLimits;
 import java.util.ArrayList;
@@ -36,13 +38,25 @@ final class SnapshotCall {
     private static final int MOST_BYTES = 3 << 20;
     private static final int MOST_RANGES = 1_000;
 
-    /// What an entry takes in the answer, and on the heap, besides its key and its state.
+    /// What an entry takes in the answer, besides its key and its state.
     private static final int ENCODED_BYTES = 16;
 
+    /// What a later write takes on the heap, besides those.
     private static final int HEAP_BYTES = 400;
 
-    /// One read or scan.
-    private record Range(int group, Predicate<Bytes> covers, SortedMap<Bytes, KeyState> keys) {}
+    /// One read or scan. Its pages stay encoded while it waits: as objects, a legal snapshot of short keys would pass
+    /// a small node's budget.
+    private record Range(int group, Predicate<Bytes> covers, List<byte[]> pages, Map<Bytes, KeyState> written) {
+        SortedMap<Bytes, KeyState> keys() {
+            SortedMap<Bytes, KeyState> keys = new TreeMap<>();
+            for (byte[] page : pages) {
+                Decoder in = new Decoder(page);
+                in.list(Decoder::bytes).forEach(key -> keys.put(key, KeyState.read(in)));
+            }
+            keys.putAll(written);
+            return keys;
+        }
+    }
 
     private final SnapshotRequest request;
     private final FanOut asks;
@@ -52,7 +66,7 @@ final class SnapshotCall {
     private final Map<Integer, Long> earliest = new HashMap<>();
 
     private final SortedMap<Integer, Long> latest = new TreeMap<>();
-    private long bytes;
+    private long bytesRead;
 
     private SnapshotCall(SnapshotRequest request, GatewayCall exchange) {
         this.request = request;
@@ -95,7 +109,7 @@ final class SnapshotCall {
     }
 
     private Range add(int group, Predicate<Bytes> covers) {
-        ranges.add(new Range(group, covers, new TreeMap<>()));
+        ranges.add(new Range(group, covers, new ArrayList<>(), new HashMap<>()));
         return ranges.getLast();
     }
 
@@ -116,22 +130,27 @@ final class SnapshotCall {
     private void take(Range range, List<Bytes> keys, ToGateway.KeyStates states) {
         earliest.merge(range.group, states.revision(), Math::min);
         latest.merge(range.group, states.revision(), Math::max);
+        Encoder out = new Encoder().list(keys, (key, o) -> o.bytes(key));
         for (int i = 0; i < keys.size(); i++) {
-            range.keys.put(keys.get(i), states.states().get(i));
-            grow((long) ENCODED_BYTES
-                    + keys.get(i).array().length
-                    + states.states().get(i).size());
+            states.states().get(i).write(out);
+            bytesRead += size(keys.get(i), states.states().get(i));
+        }
+        byte[] page = out.toArray();
+        range.pages.add(page);
+        if (bytesRead > MOST_BYTES) {
+            refuseAsTooLarge();
+        } else {
+            asks.keep(page.length);
         }
     }
 
-    private void grow(long more) {
-        bytes += more;
-        if (bytes > MOST_BYTES) {
-            asks.fail(ApiException.invalid("the snapshot would take more than " + (MOST_BYTES >> 20)
-                    + " MiB; ask for less, or use `landfall snapshot` or a client's snapshot, which take any size"));
-        } else if (more > 0) {
-            asks.keep(HEAP_BYTES + more);
-        }
+    private static long size(Bytes key, KeyState state) {
+        return (long) ENCODED_BYTES + key.array().length + state.size();
+    }
+
+    private void refuseAsTooLarge() {
+        asks.fail(ApiException.invalid("the snapshot would take more than " + (MOST_BYTES >> 20)
+                + " MiB; ask for less, or use `landfall snapshot` or a client's snapshot, which take any size"));
     }
 
     private void catchUp(CutCalls.Taken taken) {
@@ -152,8 +171,8 @@ final class SnapshotCall {
 
     private void write(Range range, Bytes key, KeyState state) {
         if (range.covers.test(key)) {
-            KeyState old = range.keys.put(key, state);
-            grow(old == null ? (long) ENCODED_BYTES + key.array().length + state.size() : state.size() - old.size());
+            KeyState old = range.written.put(key, state);
+            asks.keep(old == null ? HEAP_BYTES + size(key, state) : state.size() - old.size());
         }
     }
 
@@ -162,20 +181,25 @@ final class SnapshotCall {
         Iterator<Range> each = ranges.iterator();
         for (SnapshotRead read : request.getReadsList()) {
             SnapshotEntries.Builder entries = response.addReadsBuilder().setCollection(read.getCollection());
-            Map<Bytes, KeyState> found = each.next().keys;
+            Map<Bytes, KeyState> found = each.next().keys();
             read.getKeysList().stream()
                     .map(Bytes::of)
                     .forEach(key -> entries.addEntries(entry(key, requireNonNull(found.get(key)))));
         }
         for (SnapshotScan scan : request.getScansList()) {
             SnapshotEntries.Builder entries = response.addScansBuilder().setCollection(scan.getCollection());
-            each.next().keys.forEach((key, state) -> {
+            each.next().keys().forEach((key, state) -> {
                 if (state.revision() != 0) {
                     entries.addEntries(entry(key, state));
                 }
             });
         }
-        asks.exchange.answer(Answer.newBuilder().setSnapshot(response));
+        SnapshotResponse whole = response.build();
+        if (whole.getSerializedSize() > MOST_BYTES) {
+            refuseAsTooLarge();
+        } else {
+            asks.exchange.answer(Answer.newBuilder().setSnapshot(whole));
+        }
     }
 
     private static Entry entry(Bytes key, KeyState state) {
