@@ -9,16 +9,24 @@ from typing import Any, TypeVar
 from landfall._client import BaseClient, Pages
 from landfall._cuts import Landed, Range, Resolved, Snapshot
 from landfall._draft import Draft
-from landfall._outcomes import Fate, FollowedPartial, Outcome, Partial
-from landfall._run import BaseTx
+from landfall._outcomes import Action, Fate, FollowedPartial, Outcome, Partial
+from landfall._run import BaseTx, Run
 from landfall._values import Change, Entry, Reading, Value, as_int, as_text
 from landfall._waiting import AsyncioMailboxes, Mailboxes
 
 T = TypeVar("T")
 
+# An answer takes two turns of the loop to pass each `gather` or `wait_for`, and asyncio cannot say when it is idle.
+_TURNS_TO_DELIVER = 16
+
 
 class AsyncTx(BaseTx):
     """As `Tx`, but reads are awaited, and several may be gathered. Writes are not awaited."""
+
+    def __init__(self, run: Run) -> None:
+        super().__init__(run)
+        self._task = asyncio.current_task()
+        self._has_read_in_other_task = False
 
     def read(self, collection: str, key: str) -> Coroutine[Any, Any, Value | None]:
         return self._read(collection, (key,), lambda values: values[0])
@@ -37,6 +45,18 @@ class AsyncTx(BaseTx):
 
     def release(self, collection: str, key: str) -> Coroutine[Any, Any, int]:
         return self._release(collection, key)
+
+    async def _values(
+        self, collection: str, own: list[tuple[str, Action | None]], shape: Callable[[list[Value | None]], T]
+    ) -> T:
+        self._has_read_in_other_task |= asyncio.current_task() is not self._task
+        return await super()._values(collection, own, shape)
+
+    async def _deliver_reads(self) -> None:
+        """A read that another task has just finished may not have reached the code that follows it."""
+        for _ in range(_TURNS_TO_DELIVER if self._has_read_in_other_task else 0):
+            if not self._run.open_reads:
+                await asyncio.sleep(0)
 
 
 class AsyncLandfall(BaseClient):
@@ -57,6 +77,7 @@ class AsyncLandfall(BaseClient):
         async def run(tx: AsyncTx) -> None:
             if inspect.isawaitable(result := function(tx)):
                 await result
+            await tx._deliver_reads()
 
         return await self._transact(name, fingerprint, AsyncTx, run)
 
