@@ -138,3 +138,19 @@ test("a token function that never answers keeps no call past its deadline", asyn
   await assert.rejects(landfall.followChanges("c").next(), late);
   assert.equal((await landfall.transact("b", (tx) => tx.add("c", "k", 1n))).outcome, Kind.PENDING);
 });
+
+test("the changes of a collection that was made after a restore end, though it is empty", async (t) => {
+  let pages = 0;
+  const landfall = await clientOf(t, (): JsonObject =>
+    pages++ > 20 ? { failure: { code: status.NOT_FOUND } } : { changes: { revision: 1000 } },
+  );
+  assert.equal((await landfall.changes("c").next()).done, true);
+});
+
+test("a follower asks again when its token runs out during a wait", async (t) => {
+  let pages = 0;
+  const landfall = await clientOf(t, (): JsonObject =>
+    pages++ ? { changes: { revision: 1, changes: [{ revision: 1 }] } } : { failure: { code: status.UNAUTHENTICATED } },
+  );
+  assert.equal((await landfall.followChanges("c").next()).value.revision, 1n);
+});

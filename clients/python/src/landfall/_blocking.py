@@ -1,6 +1,7 @@
 """The client whose calls block. Threads may share one."""
 
 import inspect
+import sys
 from collections.abc import Callable, Iterable, Iterator
 from typing import TypeVar
 
@@ -192,9 +193,17 @@ class Landfall(BaseClient):
 
 
 def _items(pages: Pages[T]) -> Iterator[T]:
+    # An event loop on this thread would adopt the generator at its first step, and close it when the loop ends.
+    hooks = sys.get_asyncgen_hooks()
+    sys.set_asyncgen_hooks(None, None)
+    try:
+        step = pages.asend(None)
+    finally:
+        sys.set_asyncgen_hooks(*hooks)
     while True:
         try:
-            page = finish(pages.asend(None))
+            page = finish(step)
         except StopAsyncIteration:
             return
         yield from page
+        step = pages.asend(None)

@@ -148,7 +148,7 @@ class BaseClient:
                 call.changes.after = page.changes[-1].revision
                 call.changes.limit = _LATER_PAGES
             yield [change_of(change) for change in page.changes]
-            if not follow and call.changes.after >= page.revision:
+            if not follow and (not page.changes or call.changes.after >= page.revision):
                 return
 
     async def _page_of_changes(self, call: pb.Call) -> pb.ChangesResponse:
