@@ -127,7 +127,8 @@ def describe_call(call):
         id = re.sub("(-7abc)-(?!8d9e-0f1a2b3c4d5e)[89ab][0-9a-f]{3}-[0-9a-f]{12}$", r"\1", id)
         return f"submit {id} {' '.join(sorted(words))}"
     if kind == "decline":
-        return f"decline {call.decline.name}: {call.decline.why.note}"
+        verb = "decline" if call.decline.unless_final else "decline even if final"
+        return f"{verb} {call.decline.name}: {call.decline.why.note}"
     return f"{kind} {getattr(call, kind).id}"
 
 

@@ -170,7 +170,8 @@ def true_reasons(record):
                 yield expect(all(checks_passed(record, tx, sent) for sent, _ in tx.parts()),
                              f"{tx.id} was lost for good, on a check that never held", tx.finals[0][0])
             for line, loss in tx.finals:
-                helps = latest_reason(loss) in RETRYABLE and loss.get("fate", {}).get("state") == "LOST"
+                is_curable = latest_reason(loss) in RETRYABLE | {"OTHER_ATTEMPT"}
+                helps = is_curable and loss.get("fate", {}).get("state") == "LOST"
                 yield expect(loss.get("retryable", False) == helps, f"{tx.id} got wrong advice about a retry", line)
 
 
@@ -185,13 +186,10 @@ def checks_provisionally(part, key):
 
 
 def latest_reason(loss):
-    """The loss's own reason, unless a later attempt has run, or any has and this one was resolved unseen."""
-    def number(id):
-        return int(id[len(name_of(id)) + 1:] or 1)
-    after = 0 if loss.get("reason") == "RESOLVED" else number(loss["id"])
-    later = [attempt.get("reason") for attempt in loss.get("fate", {}).get("attempts", [])
-             if number(attempt["id"]) > after and attempt.get("reason") not in ("RESOLVED", "OTHER_ATTEMPT")]
-    return later[-1] if later else loss.get("reason")
+    """That of the highest attempt that ran. A repair goes by its own, unless that attempt found the partial closed."""
+    ran = [attempt.get("reason") for attempt in loss.get("fate", {}).get("attempts", [])
+           if attempt.get("reason") not in ("RESOLVED", "OTHER_ATTEMPT")]
+    return ran[-1] if ran and ("~repair" not in loss["id"] or ran[-1] == "PARTIAL_CLOSED") else loss.get("reason")
 
 
 def has_cause(record, tx, reason):

@@ -36,8 +36,8 @@ class Ledger:
         call = pb.Call(resolve={"id": id, "wait": {"seconds": 1}})
         return await self._until_final(id, call, call.resolve, deadline)
 
-    async def decline(self, name: str, why: pb.Declined, deadline: float) -> pb.Outcome:
-        call = pb.Call(decline=pb.DeclineRequest(name=name, why=why))
+    async def decline(self, name: str, why: pb.Declined, deadline: float, *, unless_final: bool = False) -> pb.Outcome:
+        call = pb.Call(decline=pb.DeclineRequest(name=name, why=why, unless_final=unless_final))
         return await self._until_final(name, call, call.decline, deadline)
 
     async def lookup(self, id: str, deadline: float) -> pb.Outcome | None:

@@ -62,9 +62,9 @@ class NameWalk:
         if outcome.retryable:
             self._move_past(outcome)
             return None
-        if (deciding := self._deciding_id(outcome)) == outcome.id:
+        if outcome.fate.final_loss in ("", outcome.id):
             return outcome
-        return await self.on_known(await self._ledger.resolve(deciding, self._deadline))
+        return await self._follow_final_loss(outcome.fate)
 
     async def skip_lost_repairs(self) -> pb.Outcome | None:
         """A booking that was refused stays refused. A partial still needs its repair, so this finds an unused ID."""
@@ -84,7 +84,7 @@ class NameWalk:
         """The ledger answers with whatever decided the name, which may be an earlier or a racing call."""
         if self.is_repair:  # Its partial still needs a repair, so the name must stay open.
             return await self.settle(self.loss(why.cause or pb.DECLINED, why.note))
-        return await self._ledger.decline(self._name, why, self._deadline)
+        return await self._ledger.decline(self._name, why, self._deadline, unless_final=True)
 
     async def fail_unless_decided(self, failure: Exception) -> pb.Outcome:
         """An earlier call that landed has changed what the function reads, which may be just why it now fails."""
@@ -100,6 +100,8 @@ class NameWalk:
                 if why.code is not Code.INVALID_ARGUMENT:
                     raise why from failure
                 fate = None  # Only a name that cannot even be asked about is sure not to have landed.
+            if fate is not None and fate.final_loss and (loss := await self._follow_final_loss(fate)) is not None:
+                return loss
             if fate is None or fate.state == pb.Fate.LOST:
                 raise failure
             if not fate.HasField("outcome"):
@@ -118,9 +120,11 @@ class NameWalk:
             while True:
                 known = await self._ledger.lookup(self.id, self._deadline)
                 resolved = await self._when_final(pending(self.id) if known is None else known)
-                if known is None and resolved.reason == pb.RESOLVED and not _is_name_held(resolved):
+                is_open = not _is_name_held(resolved) and not resolved.fate.final_loss
+                if known is None and resolved.reason == pb.RESOLVED and is_open:
                     return loss
-                if (outcome := await self.on_known(resolved)) is not None:
+                step = self.on_taken if known is not None and resolved.outcome == _LOST else self.on_known
+                if (outcome := await step(resolved)) is not None:
                     return outcome
         except LandfallError as error:
             if is_unanswered(error):
@@ -151,11 +155,8 @@ class NameWalk:
         """The final outcome, or a pending one if the deadline comes first."""
         return await self._ledger.resolve(so_far.id, self._deadline) if so_far.outcome == _PENDING else so_far
 
-    def _deciding_id(self, loss: pb.Outcome) -> str:
-        """The attempt whose loss speaks for the name: one that was undone, or else the last that met any data."""
-        ran = [each for each in loss.fate.attempts if each.reason not in (pb.RESOLVED, pb.OTHER_ATTEMPT)]
-        undone = [each for each in ran if each.reason == pb.UNDONE and not self.is_repair]
-        return (undone or ran)[-1].id if ran else loss.id
+    async def _follow_final_loss(self, fate: pb.Fate) -> pb.Outcome | None:
+        return await self.on_known(await self._ledger.resolve(fate.final_loss, self._deadline))
 
     def _move_past(self, loss: pb.Outcome) -> None:
         """Skips the losses of earlier calls. Unless the advice is to retry, it stops at the last, which decides."""

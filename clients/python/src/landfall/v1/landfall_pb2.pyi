@@ -479,16 +479,18 @@ class OutcomeRequest(_message.Message):
     def __init__(self, id: _Optional[str] = ..., wait: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., call_id: _Optional[int] = ..., fingerprint: _Optional[str] = ...) -> None: ...
 
 class DeclineRequest(_message.Message):
-    __slots__ = ("name", "why", "call_id", "fingerprint")
+    __slots__ = ("name", "why", "call_id", "fingerprint", "unless_final")
     NAME_FIELD_NUMBER: _ClassVar[int]
     WHY_FIELD_NUMBER: _ClassVar[int]
     CALL_ID_FIELD_NUMBER: _ClassVar[int]
     FINGERPRINT_FIELD_NUMBER: _ClassVar[int]
+    UNLESS_FINAL_FIELD_NUMBER: _ClassVar[int]
     name: str
     why: Declined
     call_id: int
     fingerprint: str
-    def __init__(self, name: _Optional[str] = ..., why: _Optional[_Union[Declined, _Mapping]] = ..., call_id: _Optional[int] = ..., fingerprint: _Optional[str] = ...) -> None: ...
+    unless_final: bool
+    def __init__(self, name: _Optional[str] = ..., why: _Optional[_Union[Declined, _Mapping]] = ..., call_id: _Optional[int] = ..., fingerprint: _Optional[str] = ..., unless_final: bool = ...) -> None: ...
 
 class Declined(_message.Message):
     __slots__ = ("note", "cause", "collections")
@@ -547,7 +549,7 @@ class Outcome(_message.Message):
     def __init__(self, id: _Optional[str] = ..., outcome: _Optional[_Union[Outcome.Kind, str]] = ..., parts: _Optional[_Iterable[_Union[PartOutcome, _Mapping]]] = ..., reason: _Optional[_Union[Reason, str]] = ..., retryable: bool = ..., other_attempt: _Optional[str] = ..., message: _Optional[str] = ..., repair_name: _Optional[str] = ..., closure: _Optional[_Union[Closure, _Mapping]] = ..., time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., replay: bool = ..., declined: _Optional[_Union[Declined, _Mapping]] = ..., fate: _Optional[_Union[Fate, _Mapping]] = ..., without_revisions: bool = ..., locked: _Optional[_Union[LockedKey, _Mapping]] = ...) -> None: ...
 
 class Fate(_message.Message):
-    __slots__ = ("name", "state", "attempt", "outcome", "attempts", "unlisted", "next_id")
+    __slots__ = ("name", "state", "attempt", "outcome", "attempts", "unlisted", "next_id", "final_loss")
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         STATE_UNSPECIFIED: _ClassVar[Fate.State]
@@ -571,6 +573,7 @@ class Fate(_message.Message):
     ATTEMPTS_FIELD_NUMBER: _ClassVar[int]
     UNLISTED_FIELD_NUMBER: _ClassVar[int]
     NEXT_ID_FIELD_NUMBER: _ClassVar[int]
+    FINAL_LOSS_FIELD_NUMBER: _ClassVar[int]
     name: str
     state: Fate.State
     attempt: str
@@ -578,7 +581,8 @@ class Fate(_message.Message):
     attempts: _containers.RepeatedCompositeFieldContainer[Attempt]
     unlisted: int
     next_id: str
-    def __init__(self, name: _Optional[str] = ..., state: _Optional[_Union[Fate.State, str]] = ..., attempt: _Optional[str] = ..., outcome: _Optional[_Union[Outcome, _Mapping]] = ..., attempts: _Optional[_Iterable[_Union[Attempt, _Mapping]]] = ..., unlisted: _Optional[int] = ..., next_id: _Optional[str] = ...) -> None: ...
+    final_loss: str
+    def __init__(self, name: _Optional[str] = ..., state: _Optional[_Union[Fate.State, str]] = ..., attempt: _Optional[str] = ..., outcome: _Optional[_Union[Outcome, _Mapping]] = ..., attempts: _Optional[_Iterable[_Union[Attempt, _Mapping]]] = ..., unlisted: _Optional[int] = ..., next_id: _Optional[str] = ..., final_loss: _Optional[str] = ...) -> None: ...
 
 class Attempt(_message.Message):
     __slots__ = ("id", "outcome", "reason", "time", "collections")

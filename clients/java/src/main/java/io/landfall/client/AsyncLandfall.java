@@ -192,7 +192,7 @@ public final class AsyncLandfall {
 
     public CompletableFuture<Outcome> decline(String name, String why) {
         Declined declined = Declined.newBuilder().setNote(why).build();
-        return admit(deadline -> Ledger.forNewCall(cluster, "").decline(name, declined, deadline));
+        return admit(deadline -> Ledger.forNewCall(cluster, "").decline(name, declined, false, deadline));
     }
 
     public CompletableFuture<Outcome> resolve(String id) {

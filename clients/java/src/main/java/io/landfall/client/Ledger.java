@@ -63,10 +63,11 @@ record Ledger(Cluster cluster, int callId, String fingerprint) {
                 id, Call.newBuilder().setResolve(about(id).setWait(RESOLVE_WAIT)), EncodedParts.NONE, deadline);
     }
 
-    CompletableFuture<Outcome> decline(String name, Declined why, long deadline) {
+    CompletableFuture<Outcome> decline(String name, Declined why, boolean unlessFinal, long deadline) {
         var request = DeclineRequest.newBuilder()
                 .setName(name)
                 .setWhy(why.toBuilder().setNote(shortened(why.getNote())))
+                .setUnlessFinal(unlessFinal)
                 .setCallId(callId)
                 .setFingerprint(fingerprint);
         return untilFinal(name, Call.newBuilder().setDecline(request), EncodedParts.NONE, deadline);

@@ -1,7 +1,6 @@
 package io.landfall.client;
 
 import io.grpc.Status;
-import io.landfall.api.Attempt;
 import io.landfall.api.Declined;
 import io.landfall.api.Fate.State;
 import io.landfall.api.LockedKey;
@@ -101,25 +100,16 @@ final class NameWalk {
         } else if (loss.retryable()) {
             movePast(loss);
             next.run();
-        } else if (decidingId(loss).equals(loss.id())) {
+        } else if (finalLoss(loss).isEmpty() || finalLoss(loss).equals(loss.id())) {
             result.complete(loss);
         } else {
-            whenFinal(Ledger.pending(decidingId(loss), ""), deciding -> onKnown(deciding, next));
+            whenFinal(Ledger.pending(finalLoss(loss), ""), deciding -> onKnown(deciding, next));
         }
     }
 
-    /** The attempt whose loss speaks for the name: one that was undone, or else the last that met any data. */
-    private String decidingId(Outcome.Lost loss) {
-        String lastToRun = loss.id();
-        String undone = null;
-        for (Attempt attempt : loss.answer().getFate().getAttemptsList()) {
-            if (attempt.getReason() == Reason.UNDONE && !isRepair) {
-                undone = attempt.getId();
-            } else if (attempt.getReason() != Reason.RESOLVED && attempt.getReason() != Reason.OTHER_ATTEMPT) {
-                lastToRun = attempt.getId();
-            }
-        }
-        return undone == null ? lastToRun : undone;
+    /** The ID of the loss that speaks for the name, or empty. */
+    private static String finalLoss(Outcome.Lost loss) {
+        return loss.answer().getFate().getFinalLoss();
     }
 
     /** Whether every attempt is lost, and the ledger advises against another. */
@@ -172,7 +162,7 @@ final class NameWalk {
             return;
         }
         Declined about = why.toBuilder().addAllCollections(draft.collections()).build();
-        then(ledger.decline(name, about, deadline), (outcome, error) -> {
+        then(ledger.decline(name, about, true, deadline), (outcome, error) -> {
             if (error != null) {
                 onRefused(error);
             } else if (outcome.answer().getDeclined().equals(about)) {
@@ -205,6 +195,10 @@ final class NameWalk {
         then(ledger.fate(name, deadline), (fate, error) -> {
             if (error != null) {
                 onFateUnknown(failure, error);
+            } else if (fate.isPresent() && !fate.get().answer().getFinalLoss().isEmpty()) {
+                whenFinal(
+                        Ledger.pending(fate.get().answer().getFinalLoss(), ""),
+                        loss -> onKnown(loss, () -> fail(failure)));
             } else if (fate.isEmpty() || fate.get().state() == State.LOST) {
                 fail(failure);
             } else if (fate.get().outcome().isEmpty()) {
@@ -257,8 +251,11 @@ final class NameWalk {
                 if (known.isEmpty()
                         && outcome instanceof Outcome.Lost shut
                         && shut.reason() == Reason.RESOLVED
-                        && !isNameHeld(shut)) {
+                        && !isNameHeld(shut)
+                        && finalLoss(shut).isEmpty()) {
                     result.complete(Outcome.of(loss.build()));
+                } else if (known.isPresent() && outcome instanceof Outcome.Lost) {
+                    onTaken(outcome, () -> settle(loss));
                 } else {
                     onKnown(outcome, () -> settle(loss));
                 }

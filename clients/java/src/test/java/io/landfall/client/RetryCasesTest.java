@@ -159,7 +159,8 @@ class RetryCasesTest {
             case LOOKUP -> "lookup " + call.getLookup().getId();
             case RESOLVE -> "resolve " + call.getResolve().getId();
             case DECLINE ->
-                "decline " + call.getDecline().getName() + ": "
+                (call.getDecline().getUnlessFinal() ? "decline " : "decline even if final ")
+                        + call.getDecline().getName() + ": "
                         + call.getDecline().getWhy().getNote();
             default -> call.toString();
         };

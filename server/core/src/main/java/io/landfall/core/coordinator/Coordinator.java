@@ -301,6 +301,11 @@ public final class Coordinator implements LeaderRole {
             return;
         }
         if (!record.isDecided()) {
+            if (request.unlessFinal()
+                    && record.fate().losses().finalLoss(record.isRepair()).isPresent()) {
+                proposals.answer(from, new ToGateway.Declined(ToGateway.Declined.Why.FINAL_LOSS, "", record.fate()));
+                return;
+            }
             context.mark(Metric.DECLINED);
             ledger.decline(record, request.why(), request.origin());
         }

@@ -9,6 +9,7 @@ import io.landfall.core.wire.Encoder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 public record LostAttempts(List<Loss> listed, int unlisted) {
     public static final LostAttempts NONE = new LostAttempts(List.of(), 0);
@@ -43,6 +44,20 @@ public record LostAttempts(List<Loss> listed, int unlisted) {
                 .findFirst()
                 .orElse(all.getFirst()));
         return new LostAttempts(List.copyOf(all), unlisted + 1);
+    }
+
+    /// The loss that speaks for the name, if no retry is advised. What an undone attempt did outside Landfall may
+    /// remain, and a failed add has been reported as the end of its request. But a partial needs a repair until it
+    /// is closed, whatever became of earlier plans.
+    public Optional<Loss> finalLoss(boolean ofARepair) {
+        Optional<Loss> lastToRun = listed.reversed().stream().filter(Loss::ran).findFirst();
+        if (ofARepair) {
+            return lastToRun.filter(loss -> loss.reason == Reason.PARTIAL_CLOSED);
+        }
+        return listed.reversed().stream()
+                .filter(loss -> loss.reason == Reason.UNDONE)
+                .findFirst()
+                .or(() -> lastToRun.filter(loss -> loss.reason.isFailedAdd()));
     }
 
     /// Whether it was undone, or is the last that ran and is followed only by some that met no data.

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /// Cuts a name's fate down to the attempts that a caller could look up. Attempts of one name may differ in their
-/// collections. If the one that holds the name is hidden, or one that a restore undid, the caller learns only that it
+/// collections. If the one that holds the name is hidden, or its final loss, the caller learns only that it
 /// must not retry.
 final class VisibleFates {
     private final Predicate<Outcome> maySee;
@@ -48,8 +48,7 @@ final class VisibleFates {
 
     private Fate narrow(Outcome.Builder outcome) {
         Fate fate = narrow(outcome.getFate());
-        // The advice must not rest on an attempt that has been cut out.
-        if (fate.getState() == Fate.State.WITHHELD || fate.getState() == Fate.State.LOST) {
+        if (fate.getState() == Fate.State.WITHHELD) {
             RetryAdvice.give(outcome, fate);
         }
         outcome.setFate(fate);
@@ -68,7 +67,7 @@ final class VisibleFates {
                 .addAllAttempts(visible)
                 .setUnlisted(fate.getUnlisted() + fate.getAttemptsCount() - visible.size())
                 .build();
-        return RetryAdvice.isUndone(fate) && !RetryAdvice.isUndone(cut) ? withheld(fate) : cut;
+        return RetryAdvice.finalLoss(fate).equals(RetryAdvice.finalLoss(cut)) ? cut : withheld(fate);
     }
 
     private static Fate withheld(Fate fate) {

@@ -64,6 +64,9 @@ record FateMapper(Bytes name, int call, Catalog catalog) {
         if (holder == null) {
             int next = fate.losses().next();
             out.setState(State.LOST).setNextId(next <= TransactionId.LAST_ATTEMPT ? id(next).toString() : "");
+            fate.losses()
+                    .finalLoss(id(1).repairedName() != null)
+                    .ifPresent(loss -> out.setFinalLoss(id(loss.attempt()).toString()));
         } else {
             List<Integer> collections = holder.parts().stream()
                     .map(TransactionOutcome.Share::collection)

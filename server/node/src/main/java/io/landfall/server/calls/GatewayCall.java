@@ -269,6 +269,10 @@ final class GatewayCall {
                 new ApiException(
                         Status.Code.FAILED_PRECONDITION,
                         "the cluster keeps no feed; turn it on with `landfall retention --feed 24h`");
+            case FINAL_LOSS ->
+                new ApiException(
+                        Status.Code.FAILED_PRECONDITION,
+                        "the name has a final loss, so it was not declined; look up the ID that its fate gives");
             case NOT_PARTIAL -> new ApiException(Status.Code.FAILED_PRECONDITION, what + "; look it up");
             case BEING_REPAIRED ->
                 new ApiException(Status.Code.ABORTED, "the repair " + what + "; send this again once that has ended");

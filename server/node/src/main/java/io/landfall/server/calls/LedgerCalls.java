@@ -77,10 +77,7 @@ final class LedgerCalls {
 
     CallRouter.Plan decline(ToLedger.DeclineName request) {
         return askAbout(
-                new TransactionId(request.name(), 1),
-                request.origin(),
-                wait -> new ToLedger.DeclineName(request.name(), request.why(), wait, request.origin()),
-                GatewayCall::timedOut);
+                new TransactionId(request.name(), 1), request.origin(), request::waiting, GatewayCall::timedOut);
     }
 
     CallRouter.Plan acknowledge(AcknowledgeRequest request) {

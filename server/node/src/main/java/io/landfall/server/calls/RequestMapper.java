@@ -110,7 +110,8 @@ public final class RequestMapper {
         List<String> collections =
                 why.getCollectionsList().stream().map(NameRules::collectionName).toList();
         CallOrigin origin = origin(call(request.getCallId()), request.getFingerprint());
-        return new ToLedger.DeclineName(id.name(), new Decline(why.getNote(), cause, collections), 0, origin);
+        return new ToLedger.DeclineName(
+                id.name(), new Decline(why.getNote(), cause, collections), 0, origin, request.getUnlessFinal());
     }
 
     static void requireShortNote(ByteString note) {

@@ -11,9 +11,9 @@ import java.util.EnumSet;
 import java.util.Optional;
 import java.util.Set;
 
-/// What a caller is told to do about a loss. That depends on the name's fate as well as on the loss: a retry is advised
-/// only while no attempt of the name is open, has landed or was declined, and only if it could cure what
-/// the latest attempt met.
+/// What a caller is told to do about a loss. That goes by the name's fate: a retry is advised while no attempt is open,
+/// has landed or was declined, and no loss is final. A repair's attempts may be different plans, so one that no
+/// retry can cure ends that plan alone.
 public final class RetryAdvice {
     private static final Set<Reason> RETRYABLE = EnumSet.of(
             Reason.STALE,
@@ -22,7 +22,8 @@ public final class RetryAdvice {
             Reason.OVERTAKEN,
             Reason.TIMED_OUT,
             Reason.INTERRUPTED,
-            Reason.RESOLVED);
+            Reason.RESOLVED,
+            Reason.OTHER_ATTEMPT);
 
     private RetryAdvice() {}
 
@@ -30,10 +31,12 @@ public final class RetryAdvice {
     public static void give(Outcome.Builder loss, Fate fate) {
         boolean isFree = fate.getState() == Fate.State.LOST;
         String cause = cause(loss.getReason());
-        Optional<Attempt> deciding = undone(fate).or(() -> lastToRun(loss, fate));
+        boolean isRepair = loss.getId().contains(TransactionId.REPAIR);
+        Optional<Attempt> deciding = finalLoss(fate);
         Optional<Attempt> other = deciding.filter(attempt -> !attempt.getId().equals(loss.getId()));
         Reason latest = deciding.map(Attempt::getReason).orElse(loss.getReason());
-        loss.setRetryable(isFree && RETRYABLE.contains(latest));
+        boolean isCurable = RETRYABLE.contains(latest);
+        loss.setRetryable(isFree && deciding.isEmpty() && (isCurable || !isRepair));
         if (loss.getReason() == Reason.DECLINED) {
             loss.setMessage(cause + "; no attempt of it can land");
         } else if (isFree) {
@@ -41,7 +44,9 @@ public final class RetryAdvice {
                             + "' (" + cause(latest) + ")")
                     .orElse(cause);
             String next = fate.getNextId().isEmpty() ? "a lower attempt that is unused" : "'" + fate.getNextId() + "'";
-            loss.setMessage(story + "; " + remedy(latest, next, loss.getId().contains("~repair")));
+            boolean isSuperseded = loss.getRetryable() && !isCurable;
+            loss.setMessage(story + "; "
+                    + (isSuperseded ? "a later attempt has run, so retry as " + next : remedy(latest, next, isRepair)));
         } else {
             loss.setMessage("this attempt was lost (" + cause + "), but " + heldBy(fate));
         }
@@ -61,30 +66,10 @@ public final class RetryAdvice {
         failure.setMessage(what + heldBy(fate));
     }
 
-    /// Whether the name is free only because a restore undid it, and so must not be retried.
-    public static boolean isUndone(Fate fate) {
-        return fate.getState() == Fate.State.LOST && undone(fate).isPresent();
-    }
-
-    /// What an undone attempt did outside Landfall may remain, so no loss of its name advises a retry. A repair is the
-    /// exception: its partial is open again, and still needs one.
-    private static Optional<Attempt> undone(Fate fate) {
-        return fate.getName().endsWith(TransactionId.REPAIR)
-                ? Optional.empty()
-                : fate.getAttemptsList().reversed().stream()
-                        .filter(attempt -> attempt.getReason() == Reason.UNDONE)
-                        .findFirst();
-    }
-
-    /// An attempt that was resolved unseen, or shut out by another, met no data, and so says nothing about a retry.
-    /// Only those after this loss count, unless it was itself resolved unseen, and would revive a sold-out name.
-    private static Optional<Attempt> lastToRun(Outcome.Builder loss, Fate fate) {
-        return fate.getAttemptsList().reversed().stream()
-                .takeWhile(attempt -> loss.getReason() == Reason.RESOLVED
-                        || (!attempt.getId().equals(loss.getId())
-                                && !attempt.getId().equals(fate.getName())))
-                .filter(attempt ->
-                        attempt.getReason() != Reason.RESOLVED && attempt.getReason() != Reason.OTHER_ATTEMPT)
+    /// Empty also if the fate names one that it does not list.
+    public static Optional<Attempt> finalLoss(Fate fate) {
+        return fate.getAttemptsList().stream()
+                .filter(attempt -> attempt.getId().equals(fate.getFinalLoss()))
                 .findFirst();
     }
 
@@ -131,7 +116,6 @@ public final class RetryAdvice {
             case NOT_AN_INTEGER -> "put an int there first, and " + again;
             case OVERFLOW -> "use a smaller delta or put a new value, and " + again;
             case TIMED_OUT -> "check `landfall status`, and retry as " + next;
-            case OTHER_ATTEMPT -> "that one has since been lost too, so look it up";
             case PARTIAL_CLOSED -> "look that up to see how";
             case UNDONE -> "check what it did outside Landfall, and to land it again, submit " + next;
             default -> "retry as " + next;

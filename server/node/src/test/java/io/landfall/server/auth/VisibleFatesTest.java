@@ -7,6 +7,7 @@ import io.landfall.api.Attempt;
 import io.landfall.api.Fate;
 import io.landfall.api.Outcome;
 import io.landfall.api.Reason;
+import io.landfall.server.calls.RetryAdvice;
 import org.junit.jupiter.api.Test;
 
 /// What a token that may read only `mine` is told of its stale first attempt, when the second was lost too.
@@ -37,8 +38,16 @@ class VisibleFatesTest {
     }
 
     @Test
-    void anyOtherHiddenLossIsOnlyCounted() {
+    void aNameThatWasSoldOutOutOfSightIsWithheld() {
         Outcome seen = firstAttempt("pay", Reason.OUT_OF_BOUNDS, "secret");
+
+        assertThat(seen.getRetryable()).isFalse();
+        assertThat(seen.toString()).contains("WITHHELD").doesNotContain("secret", "pay~2", "OUT_OF_BOUNDS");
+    }
+
+    @Test
+    void anyOtherHiddenLossIsOnlyCounted() {
+        Outcome seen = firstAttempt("pay", Reason.BUSY, "secret");
 
         assertThat(seen.getRetryable()).isTrue();
         assertThat(seen.getFate().getUnlisted()).isEqualTo(1);
@@ -53,8 +62,10 @@ class VisibleFatesTest {
                         .setName(name)
                         .setState(Fate.State.LOST)
                         .setNextId(name + "~3")
+                        .setFinalLoss(name.equals("pay") && second != Reason.BUSY ? "pay~2" : "")
                         .addAttempts(lost(name, Reason.STALE, "mine"))
                         .addAttempts(lost(name + "~2", second, collectionOfSecond)));
+        RetryAdvice.give(loss, loss.getFate());
         return new VisibleFates(_ -> true, "mine"::equals)
                 .narrow(Answer.newBuilder().setOutcome(loss).build())
                 .getOutcome();

@@ -25,21 +25,6 @@ class RetryAdviceTest {
     }
 
     @Test
-    void anIdThatWasResolvedUnseenGoesByTheLastAttemptThatRan() {
-        for (Reason ran : new Reason[] {Reason.OUT_OF_BOUNDS, Reason.STALE, Reason.RESOLVED}) {
-            var loss = Outcome.newBuilder().setId("b~2").setReason(Reason.RESOLVED);
-            var fate = Fate.newBuilder().setName("b").setState(Fate.State.LOST).setNextId("b~3");
-            fate.addAttemptsBuilder().setId("b").setReason(ran);
-            fate.addAttemptsBuilder().setId("b~2").setReason(Reason.RESOLVED);
-
-            RetryAdvice.give(loss, fate.build());
-
-            assertThat(loss.getRetryable()).as("after %s", ran).isEqualTo(ran != Reason.OUT_OF_BOUNDS);
-            assertThat(loss.getMessage().contains("'b~3'")).isEqualTo(loss.getRetryable());
-        }
-    }
-
-    @Test
     void anAcknowledgementThatMetARepairIsStillToldToComeAgain() {
         Failure.Builder failure =
                 Failure.newBuilder().setCode(Status.Code.ABORTED.value()).setMessage("send this again");

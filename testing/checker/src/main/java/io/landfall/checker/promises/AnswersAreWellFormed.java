@@ -106,31 +106,26 @@ final class AnswersAreWellFormed extends Promise {
         return switch (latestReason(loss)) {
             case STALE, EXISTS, BUSY, OVERTAKEN, TIMED_OUT, INTERRUPTED, RESOLVED ->
                 loss.getRetryable() == (!loss.hasFate() || loss.getFate().getState() == Fate.State.LOST);
-            case OUT_OF_BOUNDS, NOT_AN_INTEGER, OVERFLOW, PARTIAL_CLOSED, DECLINED, OTHER_ATTEMPT, UNDONE ->
-                !loss.getRetryable();
+            case OTHER_ATTEMPT -> loss.getRetryable() == (loss.getFate().getState() == Fate.State.LOST);
+            case OUT_OF_BOUNDS, NOT_AN_INTEGER, OVERFLOW, PARTIAL_CLOSED, DECLINED, UNDONE -> !loss.getRetryable();
             case NO_ACTIONS, REASON_UNSPECIFIED, UNRECOGNIZED -> false;
         };
     }
 
-    /// The loss's own reason, unless its name is free and an attempt with a higher number has run since. For an ID
-    /// that was resolved unseen, one with a lower number counts too.
+    /// While the name is free, the reason of its highest attempt that ran. A repair goes by its own, unless that
+    /// attempt found the partial closed.
     private static Reason latestReason(Outcome loss) {
         Reason latest = loss.getReason();
         boolean isExplained = latest != Reason.NO_ACTIONS && latest != Reason.REASON_UNSPECIFIED;
         if (isExplained && loss.getFate().getState() == Fate.State.LOST) {
             for (Attempt attempt : loss.getFate().getAttemptsList()) {
                 boolean ran = attempt.getReason() != Reason.RESOLVED && attempt.getReason() != Reason.OTHER_ATTEMPT;
-                if (ran && (loss.getReason() == Reason.RESOLVED || number(attempt.getId()) > number(loss.getId()))) {
+                if (ran) {
                     latest = attempt.getReason();
                 }
             }
         }
-        return latest;
-    }
-
-    private static long number(String id) {
-        String name = Dossier.nameOf(id);
-        return id.equals(name) ? 1 : Long.parseLong(id.substring(name.length() + 1));
+        return loss.getId().contains("~repair") && latest != Reason.PARTIAL_CLOSED ? loss.getReason() : latest;
     }
 
     private static long count(Outcome outcome, PartOutcome.State state) {
