@@ -11,6 +11,8 @@ import io.landfall.backup.Backup;
 import io.landfall.backup.BackupException;
 import io.landfall.backup.BackupFolder;
 import io.landfall.backup.Target;
+import io.landfall.core.collection.CollectionRecords;
+import io.landfall.core.wire.Decoder;
 import io.landfall.simulator.world.Machine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -108,6 +111,50 @@ class SoundBackupTest {
         assertThatThrownBy(() -> old.backUp(folder.resolve(inside)))
                 .isInstanceOf(BackupException.class)
                 .hasMessageEndingWith("--to " + folder.toRealPath() + "`");
+    }
+
+    @Test
+    void aHoleInTheCopiedChangesStopsOnlyTheCutsAfterIt() throws IOException {
+        old.access.create("money");
+        old.commit("first", "money");
+        long whole = old.backUp(folder);
+        pay(old, "pay", 3);
+        SimulatedAccess leaky = old.newAccess();
+        leaky.beforeStep = step -> leaky.afterStep =
+                step.getGroup() == 3 && !step.getOneEntry() ? SoundBackupTest::withoutFirstChange : page -> page;
+
+        assertThatThrownBy(() -> backUpSavingEachPage(leaky, folder))
+                .hasMessageContaining("lacks revisions 2 to 2 of 'money'");
+        assertThatThrownBy(() -> restored.restore(folder, new Target.Latest())).hasMessageContaining("lacks revisions");
+        assertThat(restored.restore(folder, new Target.AtCut(whole))).hasSize(3);
+    }
+
+    private static BackupResponse withoutFirstChange(BackupResponse page) {
+        Decoder in = new Decoder(page.getRecords().toByteArray());
+        var _ = CollectionRecords.readChange(in);
+        return page.toBuilder()
+                .setRecords(page.getRecords().substring(in.position()))
+                .build();
+    }
+
+    @Test
+    void aCutThatLagsBehindTheCopiedKeysIsRefused() throws IOException {
+        old.access.create("money");
+        SimulatedAccess lagging = old.newAccess();
+        AtomicLong early = new AtomicLong();
+        lagging.beforeStep = step -> {
+            if (step.getGroup() == 3 && step.hasRowsFrom()) {
+                early.set(old.access
+                        .step(BackupRequest.newBuilder().setTakeCut(true))
+                        .getCut());
+                old.commit("pay", "money");
+            }
+        };
+        lagging.afterStep = answer -> answer.toBuilder().setCut(early.get()).build();
+        backUpSavingEachPage(lagging, folder);
+
+        assertThatThrownBy(() -> restored.restore(folder, new Target.AtCut(early.get())))
+                .hasMessageContaining("has the writes of 'pay'");
     }
 
     @Test

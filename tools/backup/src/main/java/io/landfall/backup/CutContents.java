@@ -6,8 +6,10 @@ import io.landfall.core.collection.CutReplay;
 import io.landfall.core.ledger.LedgerRecords;
 import io.landfall.core.ledger.RestoredLedger;
 import io.landfall.core.ledger.RestoredShard;
+import io.landfall.core.model.Change;
 import io.landfall.core.model.Cut;
 import io.landfall.core.model.Included;
+import io.landfall.core.model.PartState;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
 import java.util.ArrayList;
@@ -45,6 +47,7 @@ final class CutContents implements RestoreContents {
 
     /// Works out every row, and checks it as a node would.
     void check() {
+        requireCutHoldsTheRows();
         Encoder batch = new Encoder();
         Rows checked = (group, rows) -> {
             rows.accept(batch.clear());
@@ -118,15 +121,59 @@ final class CutContents implements RestoreContents {
             if (frame.isLog()) {
                 CutReplay replay = replays.computeIfAbsent(
                         group, _ -> new CutReplay(revisions.getOrDefault(group, NOTHING), revision(group) + jump));
+                long previous = frame.after() == 0 ? chain.manifest.catalog.getRevisionFloor() : frame.after();
                 while (in.hasMore()) {
+                    Change change = CollectionRecords.readChange(in);
+                    requireNoHole(group, previous, change.revision());
+                    previous = change.revision();
                     replay.apply(
-                            CollectionRecords.readChange(in),
+                            change,
                             (key, state) -> rows.add(group, out -> CollectionRecords.writeKey(key, state, out)));
                 }
             } else {
                 rows.add(group, out -> out.rest(in));
             }
             bytesRead.accept((long) Frame.HEAD_BYTES + records.length);
+        });
+    }
+
+    /// A cluster of an earlier release could drop changes, and its backup then copied the hole.
+    private void requireNoHole(int group, long previous, long next) {
+        if (next > previous + 1
+                && previous < revisions.getOrDefault(group, NOTHING).last()) {
+            throw BackupException.damaged(
+                    chain.folder(),
+                    "lacks revisions " + (previous + 1) + " to " + (next - 1) + " of '"
+                            + chain.manifest.collection(group).getName()
+                            + "', so it can restore only the cuts before those");
+        }
+    }
+
+    /// An earlier release took cuts that lagged in a restored cluster. A name would then be undone, and yet in the
+    /// keys.
+    private void requireCutHoldsTheRows() {
+        Map<Integer, Long> readAt = new HashMap<>();
+        long bytes = extents.getFirst().bytes();
+        chain.read(
+                bytes,
+                frame -> {
+                    if (!frame.isLog()) {
+                        readAt.put(frame.group(), frame.after());
+                    }
+                    return false;
+                },
+                (_, _) -> {});
+        chain.forEachEntry(bytes, _ -> true, (shard, position, entry) -> {
+            if (entry instanceof LedgerRecords.Landed landed
+                    && !cut.feedOf(shard).has(position)
+                    && landed.outcome().parts().stream()
+                            .anyMatch(part -> part.partState() instanceof PartState.Committed(long revision)
+                                    && revision > 0
+                                    && revision <= readAt.getOrDefault(part.collection(), 0L))) {
+                throw BackupException.damaged(
+                        chain.folder(),
+                        "has the writes of '" + landed.id() + "' though cut " + cut.number() + " lacks it");
+            }
         });
     }
 
