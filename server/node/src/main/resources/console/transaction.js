@@ -106,7 +106,7 @@ function nameVerdict({name, state, attempt} = {}) {
       : h('p', 'That is the fate of the name. See ', transactionLink(state === 'DECLINED' ? name : attempt), '.'));
 }
 
-function verdict({id, outcome, parts = [], message, time, declined}, fate) {
+function verdict({id, outcome, reason, parts = [], message, time, declined}, fate) {
   const when = time && h('p.quiet', `${declined ? 'Declined' : 'Taken up'} at ${timeOf(time)}.`);
   if (declined) {
     return h('section.verdict.lost', h('h1', 'Declined ', h('span.id', idText(fate.name))),
@@ -116,7 +116,8 @@ function verdict({id, outcome, parts = [], message, time, declined}, fate) {
   const landed = parts.filter(part => part.state === 'LANDED').length;
   const summary = {
     COMMITTED: 'Every part landed.',
-    LOST: 'Nothing of this attempt landed, and nothing ever will.',
+    LOST: reason === 'UNDONE' ? 'It had landed, and a restore undid it. Its effects outside Landfall may remain.'
+      : 'Nothing of this attempt landed, and nothing ever will.',
     PARTIAL: `${landed} of its ${plural(parts.length, 'part')} landed, and the rest never will. Its commit did not `
       + 'reach a collection within the hold, and a rival took the keys meanwhile. Nothing is rolled back.',
     PENDING: 'It has no outcome yet. This page follows it.',
@@ -138,7 +139,7 @@ function attempts({attempts = [], unlisted = 0} = {}) {
 
 const timeOf = time => new Date(time).toISOString().replace('T', ' ').replace('Z', ' UTC');
 
-function partCard({outcome, parts, withoutRevisions}, {part, writes, entry}) {
+function partCard({outcome, reason, parts, withoutRevisions}, {part, writes, entry}) {
   const [tone, state] = STATES[part.state];
   const missing = part.state === 'NOT_LANDED';
   const key = part.key ? h('code', idText(part.key)) : 'The collection';
@@ -151,7 +152,7 @@ function partCard({outcome, parts, withoutRevisions}, {part, writes, entry}) {
     part.state === 'LANDED' && !part.revision && h('p', withoutRevisions
       ? 'It is atomic, and has yet to get its revisions. Reads of its keys wait for that.' : REASONS.NO_ACTIONS()),
     part.state === 'STAGED' && h('p', 'Its keys are reserved, and reads do not see it.'),
-    missing && h('p', REASONS[part.reason]?.(key) ?? h('span.quiet', unexplained)),
+    missing && h('p', REASONS[part.reason]?.(key) ?? h('span.quiet', reason === 'UNDONE' ? 'The restored data do not have it.' : unexplained)),
     entry && h('p', 'That key is now ', h('code', valueOf(entry) ?? 'absent'),
       entry.transaction && [', written by ', transactionLink(entry.transaction), ` at revision ${entry.revision}`], '.'),
     writes && list('What it wrote', writes.map(write => [write.key, (write.deleted ? 'deleted' : `= ${valueOf(write)}`) + causeOf(write)])),

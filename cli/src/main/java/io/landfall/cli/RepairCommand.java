@@ -47,7 +47,16 @@ final class RepairCommand extends OutcomeReport implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         try (Landfall landfall = connection.open()) {
-            if (!(landfall.fate(id).flatMap(Fate::outcome).orElse(null) instanceof Outcome.Partial partial)) {
+            Optional<Fate> fate;
+            try {
+                fate = landfall.fate(id);
+            } catch (LandfallException e) {
+                if (e.code() != Status.Code.OUT_OF_RANGE) {
+                    throw e;
+                }
+                return report(repairOfExpired(landfall));
+            }
+            if (!(fate.flatMap(Fate::outcome).orElse(null) instanceof Outcome.Partial partial)) {
                 throw new IllegalStateException(
                         "'" + id + "' is not a partial; `landfall partials` lists those that are");
             }
@@ -67,6 +76,16 @@ final class RepairCommand extends OutcomeReport implements Callable<Integer> {
                 }
             }
         }
+    }
+
+    /// An old partial expires as soon as it is closed, but its repair's outcome is kept.
+    private Outcome repairOfExpired(Landfall landfall) {
+        return landfall.fate(id.replaceFirst("~[0-9]+$", "") + "~repair")
+                .filter(Fate::landed)
+                .flatMap(Fate::outcome)
+                .flatMap(landed -> earlier(landfall, landed.id()))
+                .orElseThrow(() -> new IllegalStateException(
+                        "'" + id + "' has expired, so it is no open partial, and needs no repair"));
     }
 
     /// Empty if the ID belongs to someone else's attempt, which was lost. Unlike the client's `repair`, this submits

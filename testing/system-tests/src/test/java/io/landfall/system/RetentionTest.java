@@ -58,6 +58,24 @@ class RetentionTest {
     }
 
     @Test
+    void aRepeatedRepairOfAnExpiredPartialShowsTheFirst() {
+        String invoices = cluster.newCollection("invoices");
+        String timed = new UUID(System.currentTimeMillis() << 16 | 0x7000, Long.MIN_VALUE).toString();
+        var _ = Stranded.bookings(cluster, invoices, cluster.newCollection("capacity"), List.of(timed));
+        Object[] repair = {
+            "partials", "repair", timed, "--add", invoices + "/credit=950", "--cluster", cluster.addresses()
+        };
+        Command.landfall(repair).succeeded();
+        Http http = cluster.http(0);
+        http.post("/v1/admin/retention", "{\"outcomes\": \"1s\"}").ok();
+        Await.until("it expires", () -> http.get("/v1/transactions/" + timed).code() == 400);
+        http.post("/v1/admin/retention", "{\"outcomes\": \"0s\"}").ok();
+
+        assertThat(Command.landfall(repair).succeeded().error()).contains("An earlier repair stands");
+        assertThat(cluster.client().read(invoices, "credit").getInt()).isEqualTo(950);
+    }
+
+    @Test
     void theCommandDoesNotShowWhatANodeThatIsCutOffRemembers() {
         cluster.partition(List.of(0));
         Await.until(

@@ -18,9 +18,15 @@ final class Stranded {
 
     /// Each adds 950 to the key of its ID in `invoices`, and misses an add of 1, up to 1, to that key in `capacity`.
     static List<Outcome.Partial> bookings(TestCluster cluster, String invoices, String capacity, int count) {
+        return bookings(
+                cluster,
+                invoices,
+                capacity,
+                Stream.generate(() -> unique("stranded")).limit(count).toList());
+    }
+
+    static List<Outcome.Partial> bookings(TestCluster cluster, String invoices, String capacity, List<String> ids) {
         Landfall landfall = cluster.client();
-        List<String> ids =
-                Stream.generate(() -> unique("stranded")).limit(count).toList();
         cluster.setFaults(stall(capacity, COMMIT));
         List<CompletableFuture<Outcome>> outcomes = ids.stream()
                 .map(id -> book(landfall, id, invoices, capacity, 1))

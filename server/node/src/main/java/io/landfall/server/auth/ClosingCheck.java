@@ -64,15 +64,20 @@ final class ClosingCheck {
         return call.toBuilder().setLookup(OutcomeRequest.newBuilder().setId(id)).build();
     }
 
-    /// A repair's outcome outlives its partial. Sending one again that the ledger knows can close nothing more.
+    /// A repair's outcome outlives its partial. An attempt that the ledger knows, or whose name has landed, can
+    /// close nothing more.
     private void passIfKnown(Answer expired) {
         front.call(List.of(lookupOf(idOf(call))), own -> {
-            if (own.hasOutcome()) {
+            if (own.hasOutcome() || hasLanded(own.getFailure().getFate())) {
                 front.call(List.of(call), answers);
             } else {
                 answers.accept(own.getFailure().getCode() == Status.Code.NOT_FOUND.value() ? expired : own);
             }
         });
+    }
+
+    private static boolean hasLanded(Fate fate) {
+        return fate.getState() == Fate.State.COMMITTED || fate.getState() == Fate.State.PARTIAL;
     }
 
     /// A repair names a name, and any attempt of that may be the partial. The fate of a lost, unknown or expired ID has

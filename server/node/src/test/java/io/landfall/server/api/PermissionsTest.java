@@ -262,6 +262,19 @@ class PermissionsTest {
     }
 
     @Test
+    void aNewAttemptOfARepairThatHasLandedIsNotToldThatItsPartialHasExpired() throws Exception {
+        Answer.Builder unknown = failure(Status.Code.NOT_FOUND).toBuilder();
+        unknown.getFailureBuilder().getFateBuilder().setState(Fate.State.COMMITTED);
+        secured.node.script = call -> switch (call.getLookup().getId()) {
+            case "a" -> failure(Status.Code.OUT_OF_RANGE);
+            case "a~repair~2" -> unknown.build();
+            default -> outcome(Outcome.Kind.LOST, "orders-1");
+        };
+
+        assertThat(submit("a~repair~2", secured.bearer("", "write:orders-"))).isEqualTo(OK);
+    }
+
+    @Test
     void aStreamShowsNothingThatCameAfterItsTokenWasRevoked() throws Exception {
         Authority.Issued reader = secured.authority.issue("reader", List.of(Grant.parse("read")), "", SecuredNode.DAY);
         secured.node.script = call -> {
