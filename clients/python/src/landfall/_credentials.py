@@ -1,6 +1,7 @@
 """TLS, and the token that is only ever sent over it."""
 
 import codecs
+import contextlib
 import os
 import re
 from collections.abc import Callable
@@ -34,12 +35,16 @@ class Credentials:
         if ca_file is None:
             ca_file = os.environ.get("LANDFALL_CA") or None
         self._token = _token_from_environment() if token is None else token
+        self._ca_file = ca_file
         self._ca = None if ca_file is None else _read_ca(ca_file)
 
     def channel_to(self, address: str) -> grpc.Channel:
         target = f"dns:///{address}"  # Or a host named "unix" would be taken for a scheme.
         if self._ca is None and self._token is None:
             return grpc.insecure_channel(target, _CHANNEL_OPTIONS)
+        if self._ca_file is not None:
+            with contextlib.suppress(OSError, ValueError):  # The file is being replaced, or was a temporary one.
+                self._ca = _read_ca(self._ca_file)
         return grpc.secure_channel(target, grpc.ssl_channel_credentials(self._ca), _CHANNEL_OPTIONS)
 
     def headers(self) -> list[tuple[str, str]]:

@@ -15,6 +15,7 @@ import io.landfall.api.RevokeRequest;
 import io.landfall.backup.BackupException;
 import io.landfall.backup.ClusterAccess;
 import io.landfall.backup.Reporter;
+import io.landfall.client.Credentials;
 import io.landfall.local.Admins;
 import io.landfall.local.Health;
 import java.time.Duration;
@@ -172,7 +173,8 @@ final class RemoteCluster implements ClusterAccess, AutoCloseable {
                 if (since(startNanos).compareTo(BETWEEN_WARNINGS) > 0
                         && since(warnedNanos).compareTo(BETWEEN_WARNINGS) > 0) {
                     warnedNanos = System.nanoTime();
-                    reporter.say("Still trying. " + address + ": " + status.getDescription());
+                    reporter.say("Still trying. " + address + ": "
+                            + Credentials.refusalIn(status).orElse(status.getDescription()));
                 }
                 sleep(BETWEEN_TRIES);
             }

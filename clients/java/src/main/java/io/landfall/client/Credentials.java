@@ -24,6 +24,7 @@ import java.security.cert.CertificateFactory;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -34,17 +35,17 @@ public final class Credentials {
     private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
     private static final Pattern TOKEN = Pattern.compile("\\uFEFF?\\s*([!-~]+)\\s*");
     private static final Pattern SECRET = Pattern.compile("eyJ[\\w-]+\\.eyJ|-----BEGIN");
-    private static final Credentials NONE = new Credentials(InsecureChannelCredentials.create());
+    private static final Credentials NONE = new Credentials(InsecureChannelCredentials::create);
     private static volatile @Nullable Credentials chosen;
 
-    private final ChannelCredentials channel;
+    private final Supplier<ChannelCredentials> channel;
     private final @Nullable String cluster;
 
-    private Credentials(ChannelCredentials channel) {
+    private Credentials(Supplier<ChannelCredentials> channel) {
         this(channel, null);
     }
 
-    private Credentials(ChannelCredentials channel, @Nullable String cluster) {
+    private Credentials(Supplier<ChannelCredentials> channel, @Nullable String cluster) {
         this.channel = channel;
         this.cluster = cluster;
     }
@@ -55,12 +56,13 @@ public final class Credentials {
     }
 
     /**
-     * @param ca the cluster's {@code ca.crt}, or null to trust the JDK's authorities
+     * @param ca the cluster's {@code ca.crt}, or null to trust the JDK's authorities. It is read again whenever a connection opens
      * @param token asked whenever a connection opens, so that it can give the successor of a token that has run out.
      *     It must not block for long.
      */
     public static Credentials of(@Nullable Path ca, Supplier<String> token) {
-        return new Credentials(CompositeChannelCredentials.create(trusting(ca), new Bearer(token)));
+        Supplier<ChannelCredentials> trust = rereading(ca);
+        return new Credentials(() -> CompositeChannelCredentials.create(trust.get(), new Bearer(token)));
     }
 
     /** The token is read again whenever a connection opens, so the file can be replaced while the client runs. */
@@ -92,7 +94,7 @@ public final class Credentials {
                 .or(() -> variable("LANDFALL_TOKEN_FILE").map(Path::of))
                 .map(file -> fromFiles(ca, file))
                 .or(() -> variable("LANDFALL_TOKEN").map(token -> of(ca, () -> token)))
-                .orElseGet(() -> ca == null ? NONE : new Credentials(trusting(ca)));
+                .orElseGet(() -> ca == null ? NONE : new Credentials(rereading(ca)));
     }
 
     /**
@@ -113,7 +115,7 @@ public final class Credentials {
         // The address is the path of a URI, which cannot hold an IPv6 address's brackets as they are.
         String path = address.replace("%", "%25").replace("[", "%5B").replace("]", "%5D");
         NettyChannelBuilder builder =
-                NettyChannelBuilder.forTarget("dns:///" + path, channel).proxyDetector(target -> null);
+                NettyChannelBuilder.forTarget("dns:///" + path, channel.get()).proxyDetector(target -> null);
         if (cluster == null) {
             return builder;
         }
@@ -143,6 +145,17 @@ public final class Credentials {
         return Optional.ofNullable(System.getenv(name)).filter(value -> !value.isBlank());
     }
 
+    private static Supplier<ChannelCredentials> rereading(@Nullable Path ca) {
+        AtomicReference<ChannelCredentials> latest = new AtomicReference<>(trusting(ca));
+        return () -> latest.updateAndGet(earlier -> {
+            try {
+                return trusting(ca);
+            } catch (UncheckedIOException | IllegalArgumentException e) {
+                return earlier; // The file is being replaced, or was a temporary one.
+            }
+        });
+    }
+
     private static ChannelCredentials trusting(@Nullable Path ca) {
         if (ca == null) {
             return TlsChannelCredentials.create();
@@ -153,7 +166,11 @@ public final class Credentials {
                 in.unread(start);
             }
             byte[] content = in.readAllBytes();
-            CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(content));
+            if (CertificateFactory.getInstance("X.509")
+                    .generateCertificates(new ByteArrayInputStream(content))
+                    .isEmpty()) {
+                throw new CertificateException("the file is empty");
+            }
             return TlsChannelCredentials.newBuilder()
                     .trustManager(new ByteArrayInputStream(content))
                     .build();

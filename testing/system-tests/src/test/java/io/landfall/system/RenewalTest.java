@@ -27,8 +27,8 @@ class RenewalTest {
         Command.Result up = landfall(
                 "cluster", "up", "--secure", "--dir", dir, "--base-port", FreePorts.base(), "--", "--loops", 1);
         LocalCluster nodes = LocalCluster.open(dir);
-        try (Landfall old =
-                Landfall.connect(nodes.addresses(), Settings.defaults().withCredentials(nodes.credentials()))) {
+        Settings early = Settings.defaults().withCredentials(nodes.credentials());
+        try (Landfall old = Landfall.connect(nodes.addresses(), early)) {
             up.succeeded();
             Path authority = LocalCluster.authorityIn(dir);
             Path used = authority.resolve("nodes/127.0.0.1");
@@ -48,6 +48,9 @@ class RenewalTest {
             assertThat(old.transact("open", tx -> tx.put("orders", "k", 1))).isInstanceOf(Outcome.Committed.class);
 
             Files.copy(next.resolve("ca.crt"), authority.resolve("ca.crt"), REPLACE_EXISTING);
+            try (Landfall reconnected = Landfall.connect(nodes.addresses(), early)) {
+                assertThat(reconnected.read("orders", "k").getInt()).isOne();
+            }
             try (LocalCluster renewed = LocalCluster.open(dir)) {
                 renewed.stop(0);
                 renewed.start(0);

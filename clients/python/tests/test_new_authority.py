@@ -1,0 +1,21 @@
+"""The CA file is replaced while the client runs."""
+
+import tempfile
+import unittest
+from pathlib import Path
+from unittest import mock
+
+from landfall._credentials import Credentials
+
+
+class NewAuthorityTest(unittest.TestCase):
+    def test_each_connection_trusts_the_last_file_that_could_be_read(self):
+        old, new = b"-----BEGIN CERTIFICATE-----old", b"-----BEGIN CERTIFICATE-----new"
+        with mock.patch("landfall._credentials.grpc") as grpc, tempfile.TemporaryDirectory() as folder:
+            ca = Path(folder, "ca.crt")
+            ca.write_bytes(old)
+            credentials = Credentials(ca, "token")
+            for change in (lambda: ca.write_bytes(new), ca.unlink):
+                change()
+                credentials.channel_to("127.0.0.1:1")
+                grpc.ssl_channel_credentials.assert_called_with(new)
