@@ -71,7 +71,7 @@ class RetentionTest {
         Await.until("it expires", () -> http.get("/v1/transactions/" + timed).code() == 400);
         http.post("/v1/admin/retention", "{\"outcomes\": \"0s\"}").ok();
 
-        assertThat(Command.landfall(repair).succeeded().error()).contains("An earlier repair stands");
+        assertThat(Command.landfall(repair).succeeded().out()).contains(timed + "~repair: COMMITTED");
         assertThat(cluster.client().read(invoices, "credit").getInt()).isEqualTo(950);
     }
 
