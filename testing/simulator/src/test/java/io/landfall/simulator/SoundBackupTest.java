@@ -13,7 +13,6 @@ import io.landfall.backup.BackupFolder;
 import io.landfall.backup.Target;
 import io.landfall.core.collection.CollectionRecords;
 import io.landfall.core.wire.Decoder;
-import io.landfall.core.wire.Encoder;
 import io.landfall.simulator.world.Machine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,7 +21,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -157,23 +155,6 @@ class SoundBackupTest {
 
         assertThatThrownBy(() -> restored.restore(folder, new Target.AtCut(early.get())))
                 .hasMessageContaining("has the writes of 'pay'");
-    }
-
-    @Test
-    void aFullBackupOfFormat2IsRenumberedWhenItIsAddedTo() throws IOException {
-        old.backUp(folder);
-        Path manifest = folder.resolve("full-000001/manifest");
-        int formatAt = 1 + "landfall backup".length();
-        byte[] bytes = Files.readAllBytes(manifest);
-        bytes[formatAt] = 2;
-        Encoder older = new Encoder().raw(bytes, 0, bytes.length - Integer.BYTES);
-        CRC32C crc = new CRC32C();
-        crc.update(older.toArray());
-        Files.write(manifest, older.fixedInt((int) crc.getValue()).toArray());
-
-        old.backUp(folder);
-
-        assertThat(Files.readAllBytes(manifest)[formatAt]).isEqualTo((byte) 3);
     }
 
     @Test

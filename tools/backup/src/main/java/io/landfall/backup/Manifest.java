@@ -16,7 +16,7 @@ import java.util.zip.CRC32C;
 /// What one [Chain] holds. It is replaced last, so bytes that it does not list are no part of the backup.
 final class Manifest {
     private static final Bytes MAGIC = Bytes.of("landfall backup");
-    private static final int FORMAT = 3;
+    private static final int FORMAT = 2;
     private static final int FORMAT_WITHOUT_ANCHORS = 1;
 
     /// How far one shard or collection has been copied.
@@ -144,7 +144,7 @@ final class Manifest {
         }
         Decoder in = new Decoder(bytes, end);
         long format = in.bytes().equals(MAGIC) ? in.number() : 0;
-        if (format < FORMAT_WITHOUT_ANCHORS || format > FORMAT) {
+        if (format != FORMAT && format != FORMAT_WITHOUT_ANCHORS) {
             throw new BackupException(file + " was written by a later version of Landfall; use that version");
         }
         Manifest manifest = new Manifest(in.fixed(), BackupCatalog.parseFrom(in.array()));
