@@ -6,24 +6,29 @@
 
 **The cause.** A put replaces the key's timer with its adds, and the text still read as a reservation.
 
-**The fix.** A put of the same value, with a `ttl` and no adds, keeps the adds of the key's live expiry. The collection's leader decides that as it stages the part, so it holds in every interface, and nobody looks at the text.
-
-- A put with adds also writes a small row under its key, `OwedAdds`: a hash of the value, and the deadline of the timer that has the adds.
-- An extension writes that row again, and its timer points at the first one, which stays until the last extension ends.
-- Clearing away a cancelled expiry's row gives way to any open part that has it. Otherwise it could overtake a late commit of the same key.
-- A draft sends only a key's last write. So `release` and then a put of the same text would have passed for an extension, and given the amount back twice. The clients send `drop_adds` for such a put, and carry the adds over within a draft.
+**The fix.** A put of such text with a `ttl` and no add throws, and the error spells out the add. The gateway refuses it too, which covers HTTP, the command and older clients. The manual now repeats the add.
+An expiry that has adds is sent as it was given.
 
 | Considered | Why not |
 | --- | --- |
+| The server carries the old timer's adds over | Built and undone: see below |
+| A new `extend` method | Programs that follow the manual would go on losing stock, or would all have to change |
 | The client repeats the add if the function has read that text under that key | This was the first fix. It [credited amounts that were sold](extension-credits-by-text.md) |
-| The clients refuse such text with a `ttl` and no add | This was the second. It left out HTTP and the command, refused innocent text, and broke programs that followed the manual |
-| The gateway refuses it | It would refuse innocent text everywhere, also in an import |
-| The leader copies the adds into the new timer | A request of 1 MiB could become a log entry of 40 MB |
 | Any text of that form gets the add | Text from an application's user could then credit a counter |
 
-**Cost.** One more row for each key with adds, and one more lookup for each put with a `ttl`. A part that has a `ttl` and no adds is not staged behind a rival, so blind puts of that kind on one hot key take a round each.
-A program that put the same value with a `ttl` in order to drop the adds must now say so.
+**Cost.** Other text of exactly that form can no longer be put with a `ttl` alone. Store it as bytes. A program that extended as the manual said gets the error too, where it used to lose stock.
 
-**What is left.** An expiry that an earlier build set has no such row, so its first extension must repeat the adds.
+Such a put that landed before an upgrade, and is resent after it, gets the error in place of its outcome. A lookup has that.
 
-**Test.** `ExtendedExpiryTest`, which took over from an expected failure, and the extension cases of `ReservationsTest`, `reservations.test.ts` and `test_reservations.py`.
+**Test.** The extension cases of `ReservationsTest`, `reservations.test.ts` and `test_reservations.py`. All failed before. `ExtendedReservationTest` took over from an expected failure.
+
+## Keeping the adds in the server
+
+[This patch](../experiments/extensions/keep-adds.patch) let a put of the same value, with a `ttl` and no adds, keep the adds of the key's expiry. A row under each such key found its timer. Its tests and the finder's script passed.
+A tester of that fix broke it within a quarter of an hour:
+
+- An unchanged request had a new meaning. With a released client, `release` and then a put of the same text gave the amount back twice, and a put that the manual says cancels the adds credited them.
+- An extension to the very same deadline overwrote the timer that held the adds, in 6 of 60 tries.
+- A token could bring forward an add to a collection that it may not write.
+
+The first cannot be mended without changing every client, and is worse than the bug. A refusal guesses nothing, and stores nothing new.

@@ -6,6 +6,8 @@
 
 **The cause.** The clients made the add from the key's text. No read shows whether the key's timer is live, or where its adds go.
 
-**The fix.** No client makes an add. At first such a put threw. Now [the server keeps the adds](extended-reservation.md), and only those of a live expiry.
+**The fix.** No client makes an add. Such a put throws, and the error gives the add to write if the amount is owed.
 
-**Test.** The model in `ExtendedExpiryTest`, and "text alone credits no counter", in `ReservationsTest`, `reservations.test.ts` and `test_reservations.py`.
+**Cost.** An extension must repeat its add, and a record that owes nothing needs other text before it gets a `ttl`.
+
+**Test.** "An extension without its add is told what to write", in `ReservationsTest`, `reservations.test.ts` and `test_reservations.py`.

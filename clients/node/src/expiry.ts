@@ -1,13 +1,8 @@
 // Keys that expire, and the reservations that are made of them.
-import { isDeepStrictEqual } from "node:util";
 import { type Duration, durationFromMs } from "@bufbuild/protobuf/wkt";
 import { requireInteger, requireOnly, requireText } from "./exact.js";
-import type { Action, Put } from "./gen/landfall/v1/landfall_pb.js";
 
-/**
- * When a key expires, and what is then added to other keys, exactly once. A put of the same value with a `ttlMs` alone
- * extends it, and keeps the adds. Any other write of the key cancels it.
- */
+/** When a key expires, and what is then added to other keys, exactly once. Any later write of the key cancels that. */
 export interface Expiry {
   ttlMs: number;
   onExpiry?: { collection: string; key: string; delta: bigint }[];
@@ -31,19 +26,6 @@ export function parseReservation(value: unknown): Reservation | undefined {
   const amount = BigInt(words[1]!);
   requireInteger("A reservation's amount", amount);
   return { amount, counter: words[2]! };
-}
-
-/** Only a key's last write is sent, so the put is changed to do to the key's expiry what both would. */
-export function combineExpiries({ kind: earlier }: Action, put: Put): void {
-  if (!put.ttl || put.onExpiry.length > 0) {
-    return;
-  }
-  if (earlier.case === "put" && earlier.value.ttl && isDeepStrictEqual(earlier.value.value, put.value)) {
-    put.onExpiry = earlier.value.onExpiry;
-    put.dropAdds = earlier.value.dropAdds;
-  } else {
-    put.dropAdds = true;
-  }
 }
 
 export function expiryFields(expiry: Expiry): { ttl: Duration; onExpiry: NonNullable<Expiry["onExpiry"]> } {

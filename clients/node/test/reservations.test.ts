@@ -16,11 +16,6 @@ const COUNTERS = ["a", "b", "text"];
 function changeAfterEveryLapse(parts: Part[]): bigint {
   const adds = new Map(Array.from(HELD, ([key, add]) => [key, [add]]));
   for (const { kind } of parts.flatMap((part) => part.actions)) {
-    const held = HELD.get(kind.value!.key);
-    const isTtlAlone = kind.case === "put" && kind.value.ttl && kind.value.onExpiry.length === 0;
-    if (isTtlAlone && !kind.value.dropAdds && kind.value.value.value === `reserved ${held?.delta} of ${held?.key}`) {
-      continue;
-    }
     adds.set(kind.value!.key, kind.case === "add" ? [kind.value] : kind.case === "put" ? kind.value.onExpiry : []);
   }
   return [...adds.values()].flat().reduce((sum, { delta }) => sum + delta, 0n);
@@ -75,11 +70,12 @@ async function check(seed: number, verbs: string[]): Promise<void> {
     } else {
       const text = await tx.read("c", key);
       if (typeof text === "string") {
+        attempt(() => tx.put("c", key, text, { ttlMs: 60_000 }), 0n);
         const [, amount, , lane] = text.split(" ");
         const onExpiry = [{ collection: "c", key: lane!, delta: BigInt(amount!) }];
         const part = draft.part("c", key);
         if (part.valueAfter(key, part.actions.get(key)) === text) {
-          attempt(() => tx.put("c", key, text, { ttlMs: 60_000, onExpiry: pick([onExpiry, []]) }), 0n);
+          attempt(() => tx.put("c", key, text, { ttlMs: 60_000, onExpiry }), 0n);
         }
       }
     }
@@ -106,31 +102,20 @@ for (const [promise, ...verbs] of [
   });
 }
 
-test("an extension keeps the add of a reservation in the same draft", () => {
-  const { tx, lastAdds } = newFunction(1);
-  tx.add("c", "a", 0n);
-  tx.reserve("c", "hold", "a", 2n, 1);
-  tx.put("c", "hold", "reserved 2 of a", { ttlMs: 2 });
-  assert.deepEqual(lastAdds(), ["c/a+2"]);
-  tx.put("c", "hold", "sold", { ttlMs: 2 });
-  assert.deepEqual(lastAdds(), []);
-});
-
-test("a reservation that the function has ended is not extended", async () => {
+test("an extension without its add is told what to write", async () => {
   const { tx, draft } = newFunction(1);
   const text = (await tx.read("c", "h0"))!;
-  await tx.release("c", "h0");
-  tx.put("c", "h0", text, { ttlMs: 1 });
-  tx.put("c", "h0", text, { ttlMs: 2 });
-  assert.ok(draft.build()[0]!.actions.some(({ kind }) => kind.case === "put" && kind.value.dropAdds));
+  const before = draft.build();
+  assert.throws(() => tx.put("c", "h0", text, { ttlMs: 60_000 }), /collection: "c", key: "a", delta: 2n/);
+  assert.deepEqual(draft.build(), before);
 });
 
 test("text alone credits no counter", async () => {
   const { tx, lastAdds } = newFunction(1);
   await tx.read("c", "h0");
   for (const key of ["h0", "h1"]) {
-    tx.put("c", key, "reserved 3 of a", { ttlMs: 1 });
-    assert.deepEqual(lastAdds(), []);
+    assert.throws(() => tx.put("c", key, "reserved 3 of a", { ttlMs: 1 }), /give nothing back/);
+    assert.throws(() => tx.insert("c", key, "reserved 3 of a", { ttlMs: 1 }), /give nothing back/);
     tx.put("c", key, "reserved 3 of a", { ttlMs: 1, onExpiry: [{ collection: "d", key: "a", delta: 3n }] });
     assert.deepEqual(lastAdds(), ["d/a+3"]);
   }

@@ -21,22 +21,12 @@ def parts_of(writes):
     return list(transaction.parts)
 
 
-def keeps_its_adds(put):
-    lane, amount = HELD.get(put.key, ("", 0))
-    return put.HasField("ttl") and not (put.on_expiry or put.drop_adds) and put.text == f"reserved {amount} of {lane}"
-
-
-def adds_on_expiry(writes, key):
-    put = next(action.put for action in parts_of(writes)[0].actions if action.put.key == key)
-    return [(add.key, add.delta) for add in put.on_expiry]
-
-
 def change_after_every_lapse(parts):
     change, timers = Counter(), {key: [held] for key, held in HELD.items()}
     for action in (action for part in parts for action in part.actions):
         if action.HasField("add"):
             change[action.add.key] += action.add.delta
-        elif not keeps_its_adds(action.put):
+        else:
             timers[action.put.key or action.delete.key] = [(add.key, add.delta) for add in action.put.on_expiry]
     for counter, amount in (add for adds in timers.values() for add in adds):
         change[counter] += amount
@@ -80,10 +70,10 @@ class Function:
         elif verb == "release":
             await tx.release("c", key)
         elif isinstance(text := await tx.read("c", key), str):
+            self.attempt(lambda: tx.put("c", key, text, ttl=60), 0)
             _, amount, _, lane = text.split()
             if tx._known("c", key) == text:
-                adds = self.random.choice([[("c", lane, int(amount))], []])
-                self.attempt(lambda: tx.put("c", key, text, ttl=60, on_expiry=adds), 0)
+                self.attempt(lambda: tx.put("c", key, text, ttl=60, on_expiry=[("c", lane, int(amount))]), 0)
 
     async def run(self, verbs):
         steps = (self.step(self.random.choice(verbs)) for _ in range(8))
@@ -111,28 +101,21 @@ class ReservationsTest(unittest.IsolatedAsyncioTestCase):
     async def test_all_of_them_together_with_extensions(self):
         await self.check("reserve", "redo", "confirm", "release", "extend")
 
-    def test_an_extension_keeps_the_add_of_a_reservation_in_the_same_draft(self):
-        draft = Draft()
-        draft.reserve("c", "hold", "a", 2, 1)
-        draft.put("c", "hold", "reserved 2 of a", ttl=2)
-        self.assertEqual(adds_on_expiry(draft, "hold"), [("a", 2)])
-        draft.put("c", "hold", "sold", ttl=2)
-        self.assertEqual(adds_on_expiry(draft, "hold"), [])
-
-    async def test_a_reservation_that_the_function_has_ended_is_not_extended(self):
+    async def test_an_extension_without_its_add_is_told_what_to_write(self):
         tx = Function(0).tx
         text = await tx.read("c", "h0")
-        await tx.release("c", "h0")
-        for ttl in (1, 2):
-            tx.put("c", "h0", text, ttl=ttl)
-        self.assertTrue(parts_of(tx)[0].actions[-1].put.drop_adds)
+        before = parts_of(tx)
+        self.assertRaisesRegex(ValueError, r"on_expiry=\[\('c', 'a', 2\)\]", tx.put, "c", "h0", text, ttl=60)
+        self.assertEqual(parts_of(tx), before)
 
     async def test_text_alone_credits_no_counter(self):
         tx = Function(0).tx
         await tx.read("c", "h0")
         for writes, key in ((tx, "h0"), (tx, "h1"), (Draft(), "h1")):
-            writes.put("c", key, "reserved 3 of a", ttl=60)
-            self.assertEqual(adds_on_expiry(writes, key), [])
+            before = parts_of(writes)
+            for write in (writes.put, writes.insert):
+                self.assertRaisesRegex(ValueError, "give nothing back", write, "c", key, "reserved 3 of a", ttl=60)
+            self.assertEqual(parts_of(writes), before)
             writes.put("c", key, "reserved 3 of a", ttl=60, on_expiry=[("d", "a", 3)])
             self.assertEqual([add.collection for add in parts_of(writes)[0].actions[-1].put.on_expiry], ["d"])
 

@@ -2,7 +2,7 @@
 
 from contextlib import AbstractContextManager, nullcontext
 
-from landfall._expiry import ExpiryAdds, Reservation, Ttl, checked_put, encode_expiry, replacing
+from landfall._expiry import ExpiryAdds, Reservation, Ttl, checked_put, encode_expiry, parse_reservation
 from landfall._outcomes import Action, Add, Delete, PartOutcome, Put
 from landfall._values import Value, as_int, require_integer, require_revision, require_text
 from landfall.v1 import landfall_pb2 as pb
@@ -43,12 +43,13 @@ class Writes:
     def put(
         self, collection: str, key: str, value: Value, *, ttl: Ttl | None = None, on_expiry: ExpiryAdds = ()
     ) -> None:
-        """With a `ttl` the key expires, and the adds are then made exactly once.
+        """With a `ttl` the key expires, and the adds are then made exactly once. Any later write cancels that.
 
-        To extend it, or a reservation, read it in a `transact`, and put the same value again with a `ttl`. That keeps
-        its adds. Any other write cancels them.
+        To extend a reservation, read it in a `transact`, and put its text again with a `ttl`, and an `on_expiry` that
+        adds its amount to its counter.
         """
         collection, action = require_text("The collection", collection), checked_put(key, value, ttl, on_expiry)
+        _require_add_of_reservation(collection, action)
         with self._lock:
             self._act(collection, action)
 
@@ -57,6 +58,7 @@ class Writes:
     ) -> None:
         """A put that is valid only if the key is absent, or this transaction has deleted it."""
         collection, action = require_text("The collection", collection), checked_put(key, value, ttl, on_expiry)
+        _require_add_of_reservation(collection, action)
         with self._lock:
             earlier = self._action_on(collection, action.key)
             if earlier is None:
@@ -145,8 +147,6 @@ class Writes:
         actions = self._part(collection).actions
         if isinstance(earlier := actions.get(action.key), Add) and not isinstance(action, Add):
             self._require_bounds_hold(collection, earlier)
-        if earlier is not None and isinstance(action, Put):
-            action = replacing(earlier, action)
         actions[action.key] = action
 
     def _require_bounds_hold(self, collection: str, add: Add) -> None:
@@ -190,6 +190,15 @@ class Draft(Writes):
         self.expect(collection, key, 0)
 
 
+def _require_add_of_reservation(collection: str, put: Put) -> None:
+    """A put replaces the key's whole expiry. No read shows if that still owed an amount, so the caller must say."""
+    if put.ttl is not None and not put.on_expiry and (held := parse_reservation(put.value)):
+        raise ValueError(
+            f"{put.key} would read as a reservation, and give nothing back when it expires. To extend one, repeat its"
+            f" add: on_expiry={[(collection, held.counter, held.amount)]}. If nothing is owed, put other text."
+        )
+
+
 def value_after(action: Action | None, stored: Value | None) -> Value | None:
     if action is None:
         return stored
@@ -209,10 +218,9 @@ def encode(writes: Writes, transaction: pb.Transaction) -> None:
         for action in draft.actions.values():
             if isinstance(action, Put):
                 put = new_action().put
-                put.key, value, ttl, on_expiry, drop_adds = action
+                put.key, value, ttl, on_expiry = action
                 if ttl is not None:
                     encode_expiry(ttl, on_expiry, put)
-                    put.drop_adds = drop_adds
                 if isinstance(value, str):
                     put.text = value
                 elif isinstance(value, int):

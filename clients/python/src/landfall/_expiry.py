@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from datetime import timedelta
 from typing import NamedTuple, TypeAlias
 
-from landfall._outcomes import Action, ExpiryAdd, Put
+from landfall._outcomes import ExpiryAdd, Put
 from landfall._values import Value, require_integer, require_text, require_value
 from landfall.v1 import landfall_pb2 as pb
 
@@ -47,15 +47,6 @@ def checked_put(key: str, value: Value, ttl: Ttl | None, on_expiry: ExpiryAdds) 
         for place, to, by in on_expiry
     )
     return Put(require_text("The key", key), require_value(value), seconds, adds)
-
-
-def replacing(earlier: Action, put: Put) -> Put:
-    """Only a key's last write is sent, so it must do to the key's expiry what both would."""
-    if put.ttl is None or put.on_expiry:
-        return put
-    if isinstance(earlier, Put) and earlier.ttl is not None and earlier.value == put.value:
-        return earlier._replace(ttl=put.ttl)
-    return put._replace(drop_adds=True)
 
 
 def encode_expiry(ttl: float, adds: Iterable[ExpiryAdd], put: pb.Put) -> None:

@@ -78,8 +78,6 @@ class Put(NamedTuple):
     ttl: float | None = None
     """In seconds."""
     on_expiry: tuple[ExpiryAdd, ...] = ()
-    drop_adds: bool = False
-    """Whether it keeps no adds of the key's earlier expiry, even if the value is the same."""
 
 
 class Delete(NamedTuple):
@@ -309,5 +307,4 @@ def _action_of(action: pb.Action) -> Action:
     if (value := value_of(put)) is None:
         return Delete(action.delete.key)
     ttl = put.ttl.ToMilliseconds() / 1000 if put.HasField("ttl") else None
-    adds = tuple(ExpiryAdd(add.collection, add.key, add.delta) for add in put.on_expiry)
-    return Put(put.key, value, ttl, adds, put.drop_adds)
+    return Put(put.key, value, ttl, tuple(ExpiryAdd(add.collection, add.key, add.delta) for add in put.on_expiry))

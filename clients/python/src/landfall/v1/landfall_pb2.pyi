@@ -421,22 +421,20 @@ class Action(_message.Message):
     def __init__(self, put: _Optional[_Union[Put, _Mapping]] = ..., delete: _Optional[_Union[Delete, _Mapping]] = ..., add: _Optional[_Union[Add, _Mapping]] = ...) -> None: ...
 
 class Put(_message.Message):
-    __slots__ = ("key", "text", "bytes", "int", "ttl", "on_expiry", "drop_adds")
+    __slots__ = ("key", "text", "bytes", "int", "ttl", "on_expiry")
     KEY_FIELD_NUMBER: _ClassVar[int]
     TEXT_FIELD_NUMBER: _ClassVar[int]
     BYTES_FIELD_NUMBER: _ClassVar[int]
     INT_FIELD_NUMBER: _ClassVar[int]
     TTL_FIELD_NUMBER: _ClassVar[int]
     ON_EXPIRY_FIELD_NUMBER: _ClassVar[int]
-    DROP_ADDS_FIELD_NUMBER: _ClassVar[int]
     key: str
     text: str
     bytes: bytes
     int: int
     ttl: _duration_pb2.Duration
     on_expiry: _containers.RepeatedCompositeFieldContainer[ExpiryAdd]
-    drop_adds: bool
-    def __init__(self, key: _Optional[str] = ..., text: _Optional[str] = ..., bytes: _Optional[bytes] = ..., int: _Optional[int] = ..., ttl: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., on_expiry: _Optional[_Iterable[_Union[ExpiryAdd, _Mapping]]] = ..., drop_adds: bool = ...) -> None: ...
+    def __init__(self, key: _Optional[str] = ..., text: _Optional[str] = ..., bytes: _Optional[bytes] = ..., int: _Optional[int] = ..., ttl: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., on_expiry: _Optional[_Iterable[_Union[ExpiryAdd, _Mapping]]] = ...) -> None: ...
 
 class ExpiryAdd(_message.Message):
     __slots__ = ("collection", "key", "delta")

@@ -83,16 +83,15 @@ final class StagedWrites implements Consumer<ExportedKey> {
     private void apply(ExportedKey stored, List<Write> own) {
         ExportedKey key = stored;
         for (Write write : own) {
-            key = after(key, write);
+            key = after(key.entry(), write);
         }
         if (key.entry().getValueCase() != Entry.ValueCase.VALUE_NOT_SET) {
             next.accept(key);
         }
     }
 
-    /// Any write but an extension ends the key's expiry. It gets no revision, since it has not landed.
-    private static ExportedKey after(ExportedKey stored, Write write) {
-        Entry before = stored.entry();
+    /// Any write ends the key's expiry. It gets no revision, since it has not landed.
+    private static ExportedKey after(Entry before, Write write) {
         Entry.Builder entry = Entry.newBuilder().setKey(before.getKey()).setTransaction(write.transaction);
         Put put = write.action.getPut();
         switch (put.getValueCase()) {
@@ -104,18 +103,7 @@ final class StagedWrites implements Consumer<ExportedKey> {
         if (write.action.hasAdd()) {
             entry.setInt(before.getInt() + write.action.getAdd().getDelta());
         }
-        Put.Builder expiry = put.toBuilder().clearKey().clearValue();
-        if (put.hasTtl() && put.getOnExpiryCount() == 0 && !put.getDropAdds() && isSameValue(before, entry.build())) {
-            expiry.addAllOnExpiry(stored.expiry().getOnExpiryList());
-        }
-        return new ExportedKey(entry.build(), expiry.build());
-    }
-
-    private static boolean isSameValue(Entry before, Entry after) {
-        return after.toBuilder()
-                .setRevision(before.getRevision())
-                .setTransaction(before.getTransaction())
-                .build()
-                .equals(before);
+        return new ExportedKey(
+                entry.build(), put.toBuilder().clearKey().clearValue().build());
     }
 }

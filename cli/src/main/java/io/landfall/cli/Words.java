@@ -108,7 +108,7 @@ final class Words {
             words.append(", on expiry add " + add.getDelta() + " to " + add.getKey())
                     .append(add.getCollection().isEmpty() ? "" : " in " + add.getCollection());
         }
-        return words + (put.getDropAdds() ? ", dropping earlier adds" : "");
+        return words.toString();
     }
 
     private static String text(String text) {

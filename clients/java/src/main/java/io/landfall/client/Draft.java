@@ -84,14 +84,11 @@ public sealed class Draft permits ReadingDraft {
     }
 
     /**
-     * Puts a key that expires, unless it is written again first. To extend it, or a {@linkplain #reserve reservation},
-     * read it in a {@code transact}, and put the same value again. An expiry without adds then keeps those that it had.
+     * Puts a key that expires, unless it is written again first. To extend a {@linkplain #reserve reservation}, read it in
+     * a {@code transact}, and put its text again with an expiry that adds its amount to its counter.
      */
     public Draft put(String collection, String key, String text, Expiry expiry) {
-        return act(
-                collection,
-                key,
-                new DraftAction.Expiring(new DraftAction.PutText(requireNonNull(text)), requireNonNull(expiry)));
+        return act(collection, key, expiringText(collection, key, text, expiry));
     }
 
     public Draft put(String collection, String key, long integer, Expiry expiry) {
@@ -103,10 +100,7 @@ public sealed class Draft permits ReadingDraft {
     }
 
     public Draft insert(String collection, String key, String text, Expiry expiry) {
-        return insert(
-                collection,
-                key,
-                new DraftAction.Expiring(new DraftAction.PutText(requireNonNull(text)), requireNonNull(expiry)));
+        return insert(collection, key, expiringText(collection, key, text, expiry));
     }
 
     public Draft insert(String collection, String key, long integer, Expiry expiry) {
@@ -129,6 +123,20 @@ public sealed class Draft permits ReadingDraft {
             throw new IllegalStateException("This transaction already writes " + key + ", so it cannot insert it.");
         }
         return act(collection, key, put);
+    }
+
+    /** A put replaces the key's whole expiry. No read shows whether that still owed an amount, so the caller must say. */
+    private static DraftAction expiringText(String collection, String key, String text, Expiry expiry) {
+        DraftAction put = new DraftAction.PutText(requireNonNull(text));
+        Reservation held = expiry.hasAdds() ? null : Reservation.parse(text);
+        if (held != null) {
+            throw new IllegalArgumentException(
+                    key + " would read as a reservation, and give nothing back when it expires."
+                            + " To extend one, repeat its add: Expiry.after(ttl).add(\"" + collection + "\", \""
+                            + held.counter() + "\", " + held.amount()
+                            + "). If nothing is owed, put other text.");
+        }
+        return new DraftAction.Expiring(put, expiry);
     }
 
     /**
@@ -356,10 +364,6 @@ public sealed class Draft permits ReadingDraft {
         requireOpen(key);
         if (!(action instanceof DraftAction.AddInt) && actionOn(collection, key) instanceof DraftAction.AddInt add) {
             requireBoundsHold(collection, key, add);
-        }
-        if (action instanceof DraftAction.Expiring expiring) {
-            DraftAction earlier = actionOn(collection, key);
-            action = earlier == null ? action : expiring.replacing(earlier);
         }
         int bytes = FRAMING_BYTES + key.length() + action.valueBytes();
         DraftAction replaced = part(collection).actions.put(key, action);

@@ -87,14 +87,6 @@ sealed interface DraftAction {
 
     /** Protobuf merges two messages in one field, so the expiry follows as a put of its own. */
     record Expiring(DraftAction put, Expiry expiry) implements DraftAction {
-        /** Only a key's last write is sent, so it must do to the key's expiry what both would. */
-        Expiring replacing(DraftAction earlier) {
-            return earlier instanceof Expiring other
-                            && other.applyTo(Entry.newBuilder()).equals(applyTo(Entry.newBuilder()))
-                    ? new Expiring(put, expiry.extending(other.expiry))
-                    : new Expiring(put, expiry.afterCancelling());
-        }
-
         @Override
         public void write(String key, FieldWriter out) {
             put.write(key, out);

@@ -9,9 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * When a key that is put expires, and what is then added to other keys, exactly once. If it has no adds, and the
- * put leaves the value as it is, it extends the key's expiry and keeps the adds of that. Any other write of the key
- * cancels them. Immutable.
+ * When a key that is put expires, and what is then added to other keys, exactly once. Any later write of the key cancels
+ * that. Immutable.
  *
  * <pre>{@code
  * tx.put("quotes", "quote/81", 950, Expiry.after(Duration.ofMinutes(15)).add("invoices", "credit/17", 950));
@@ -22,36 +21,28 @@ public final class Expiry {
 
     private final Duration ttl;
     private final List<Add> adds;
-    private final boolean dropsAdds;
 
-    private Expiry(Duration ttl, List<Add> adds, boolean dropsAdds) {
+    private Expiry(Duration ttl, List<Add> adds) {
         this.ttl = ttl;
         this.adds = adds;
-        this.dropsAdds = dropsAdds;
     }
 
     public static Expiry after(Duration ttl) {
         if (ttl.isNegative() || ttl.isZero()) {
             throw new IllegalArgumentException("The ttl must be more than 0.");
         }
-        return new Expiry(ttl, List.of(), false);
+        return new Expiry(ttl, List.of());
     }
 
     /** The same, with one more add. There may be eight. */
     public Expiry add(String collection, String key, long delta) {
         List<Add> more = new ArrayList<>(adds);
         more.add(new Add(requireNonNull(collection), requireNonNull(key), delta));
-        return new Expiry(ttl, more, false);
+        return new Expiry(ttl, more);
     }
 
-    /** For a put that replaces one of the same value in its draft. */
-    Expiry extending(Expiry earlier) {
-        return adds.isEmpty() ? new Expiry(ttl, earlier.adds, earlier.dropsAdds) : this;
-    }
-
-    /** For a put that replaces any other write in its draft. */
-    Expiry afterCancelling() {
-        return new Expiry(ttl, adds, adds.isEmpty());
+    boolean hasAdds() {
+        return !adds.isEmpty();
     }
 
     /** Writes its fields of a {@link Put}. */
@@ -66,9 +57,6 @@ public final class Expiry {
             out.text(ExpiryAdd.KEY_FIELD_NUMBER, each.key);
             out.signed(ExpiryAdd.DELTA_FIELD_NUMBER, each.delta);
             out.end(add);
-        }
-        if (dropsAdds) {
-            out.unsigned(Put.DROP_ADDS_FIELD_NUMBER, 1);
         }
     }
 }

@@ -62,31 +62,23 @@ class ReservationsTest {
     }
 
     @Test
-    void anExtensionKeepsTheAddOfAReservationInTheSameDraft() {
-        Draft draft = new Draft().add("c", "a", 0).reserve("c", "hold", "a", 2, TTL);
-        assertThat(lastAdds(draft.put("c", "hold", "reserved 2 of a", Expiry.after(TTL))))
-                .containsExactly("c/a+2");
-        assertThat(lastAdds(draft.put("c", "hold", "sold", Expiry.after(TTL)))).isEmpty();
-    }
-
-    @Test
-    void aReservationThatTheFunctionHasEndedIsNotExtended() {
+    void anExtensionWithoutItsAddIsToldWhatToWrite() {
         landfall.transact("b", tx -> {
             String text = tx.read("c", "h0").getText();
-            tx.release("c", "h0");
-            tx.put("c", "h0", text, Expiry.after(TTL)).put("c", "h0", text, Expiry.after(TTL));
-            assertThat(tx.build("b").getParts(0).getActionsList())
-                    .anyMatch(action -> action.getPut().getDropAdds());
+            Transaction before = tx.build("b");
+            assertThatThrownBy(() -> tx.put("c", "h0", text, Expiry.after(TTL)))
+                    .hasMessageContaining(".add(\"c\", \"a\", 2)");
+            assertThat(tx.build("b")).isEqualTo(before);
         });
     }
 
     @Test
     void textAloneCreditsNoCounter() {
-        assertSentAsGiven(new Draft(), "h1");
+        assertNeedsItsAdd(new Draft(), "h1");
         landfall.transact("b", tx -> {
             tx.read("c", "h0");
-            assertSentAsGiven(tx, "h0");
-            assertSentAsGiven(tx, "h1");
+            assertNeedsItsAdd(tx, "h0");
+            assertNeedsItsAdd(tx, "h1");
         });
     }
 
@@ -123,10 +115,11 @@ class ReservationsTest {
         });
     }
 
-    private static void assertSentAsGiven(Draft draft, String key) {
+    private static void assertNeedsItsAdd(Draft draft, String key) {
         String text = "reserved 3 of a";
-        draft.put("c", key, text, Expiry.after(TTL));
-        assertThat(lastAdds(draft)).isEmpty();
+        assertThatThrownBy(() -> draft.put("c", key, text, Expiry.after(TTL))).hasMessageContaining("nothing back");
+        assertThatThrownBy(() -> draft.insert("c", key, text, Expiry.after(TTL)))
+                .hasMessageContaining("nothing back");
         draft.put("c", key, text, Expiry.after(TTL).add("d", "a", 3));
         assertThat(lastAdds(draft)).containsExactly("d/a+3");
     }
@@ -179,12 +172,13 @@ class ReservationsTest {
         synchronized (tx) {
             String text = tx.known("c", key).getText();
             Reservation held = Reservation.parse(text);
-            if (held == null) {
-                return false;
-            }
-            Expiry plain = Expiry.after(TTL);
-            Expiry expiry = random.nextBoolean() ? plain : plain.add("c", held.counter(), held.amount());
-            return attempt(tx, () -> tx.put("c", key, text, expiry), 0);
+            return held != null
+                    && (attempt(tx, () -> tx.put("c", key, text, Expiry.after(TTL)), 0)
+                            || attempt(
+                                    tx,
+                                    () -> tx.put(
+                                            "c", key, text, Expiry.after(TTL).add("c", held.counter(), held.amount())),
+                                    0));
         }
     }
 
@@ -216,13 +210,7 @@ class ReservationsTest {
             long onExpiry = action.getPut().getOnExpiryList().stream()
                     .mapToLong(ExpiryAdd::getDelta)
                     .sum();
-            boolean keepsItsAdds = action.getPut().hasTtl()
-                    && !action.getPut().getDropAdds()
-                    && onExpiry == 0
-                    && action.getPut().getText().equals("reserved " + HELD.get(key) + " of a");
-            if (!keepsItsAdds) {
-                adds.put(key, action.getAdd().getDelta() + onExpiry);
-            }
+            adds.put(key, action.getAdd().getDelta() + onExpiry);
         }
         return adds.values().stream().mapToLong(Long::longValue).sum();
     }

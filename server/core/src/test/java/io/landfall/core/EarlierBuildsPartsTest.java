@@ -1,7 +1,6 @@
 package io.landfall.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.core.collection.CollectionReplica;
 import io.landfall.core.message.ToCollection;
@@ -13,7 +12,6 @@ import io.landfall.core.model.PartState;
 import io.landfall.core.model.ProvisionalRevisions;
 import io.landfall.core.model.Reason;
 import io.landfall.core.model.Ticket;
-import io.landfall.core.model.Timer;
 import io.landfall.core.model.TransactionHeader;
 import io.landfall.core.model.TransactionId;
 import io.landfall.core.model.Value;
@@ -55,22 +53,6 @@ class EarlierBuildsPartsTest {
         inherit(2, new Part.Touch(KEY, new ProvisionalRevisions(1).next(), new Action.Add(-2, 0, 10)));
 
         assertThat(step(Verb.COMMIT, 2)).isEqualTo(new PartState.Committed(2));
-    }
-
-    /// See "An expiry that an earlier build set loses its adds when it is extended" among the known issues.
-    @Test
-    void knownIssueATimerWithoutItsRowOfOwedAddsIsNotExtended() {
-        Part.Touch hold = put(KEY, new Value.Int(2));
-        Timer first = new Timer(60_000, List.of(new Timer.Add(20, Bytes.of("counter"), 2)));
-        inherit(1, hold, put(Timer.row(60_001, KEY), first.toValue()));
-        assertThat(step(Verb.COMMIT, 1)).isInstanceOf(PartState.Committed.class);
-        pend(2, hold, put(Timer.row(0, KEY), new Timer(90_000, List.of()).toValue()));
-
-        Part staged = Part.decode(((PartState.Dropped) step(Verb.CANCEL, 2)).body());
-        Timer second = Timer.of(((Action.Put) staged.touches().get(1).action()).value());
-
-        assertThatThrownBy(() -> assertThat(second.extendedMillis()).isEqualTo(60_001))
-                .isInstanceOf(AssertionError.class);
     }
 
     private void inherit(int number, Part.Touch... touches) {

@@ -16,7 +16,6 @@ import io.landfall.api.Reason;
 import io.landfall.api.RevokeRequest;
 import io.landfall.api.Transaction;
 import io.landfall.client.Draft;
-import io.landfall.client.Expiry;
 import io.landfall.client.Fate;
 import io.landfall.client.Landfall;
 import io.landfall.client.Outcome;
@@ -25,7 +24,6 @@ import io.landfall.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -71,8 +69,6 @@ class ImportOutcomesTest {
             transfer(client, "late", random);
             Files.writeString(rescue.resolve("prices.csv"), "key,int\nprice,7\n");
             importPrices(old).succeeded();
-            Expiry hour = Expiry.after(Duration.ofHours(1));
-            var _ = client.transact("reserve", tx -> tx.put("b", "hold", 1, hour.add("a", "lane", 2)));
             leaveAPartial(old, client);
             var _ = client.decline("declined", "sold out");
             var _ = client.resolve("lost");
@@ -89,11 +85,7 @@ class ImportOutcomesTest {
             commit(
                     client,
                     "staged",
-                    new Draft()
-                            .put("a", "staged", 1)
-                            .put("b", "staged", 1)
-                            .put("b", "hold", 1, hour)
-                            .atomic());
+                    new Draft().put("a", "staged", 1).put("b", "staged", 1).atomic());
             keysOfA = client.scan("a", "").toList();
             export(old, "late");
         } finally {
@@ -129,10 +121,6 @@ class ImportOutcomesTest {
         assertThat(open).singleElement().matches(partial -> partial.id().startsWith("torn"));
         assertThat(client.repair(open.getFirst(), tx -> tx.delete("a", "torn"))).isInstanceOf(Outcome.Committed.class);
         assertThat(client.partials()).isEmpty();
-
-        var _ = client.transact("extend", tx -> tx.put("b", "hold", 1, Expiry.after(Duration.ofMillis(1))));
-        Await.until("the hold has lapsed", () -> client.read("b", "hold").getRevision() == 0);
-        assertThat(client.read("a", "lane").getInt()).isEqualTo(2);
     }
 
     @Test

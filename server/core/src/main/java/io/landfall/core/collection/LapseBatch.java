@@ -1,10 +1,7 @@
 package io.landfall.core.collection;
 
 import io.landfall.core.collection.DueTimers.Due;
-import io.landfall.core.collection.DueTimers.Origin;
 import io.landfall.core.model.Action;
-import io.landfall.core.model.KeyState;
-import io.landfall.core.model.OwedAdds;
 import io.landfall.core.model.Part;
 import io.landfall.core.model.Timer;
 import io.landfall.core.model.Value;
@@ -42,19 +39,10 @@ final class LapseBatch {
                         && timer.adds().stream().allMatch(this::canSum));
     }
 
-    /// @param owed the state of the key's row of [OwedAdds]
-    void add(Due timer, boolean lapses, KeyState owed) {
+    void add(Due timer, boolean lapses) {
         timers.add(timer);
         bytes += timer.bytes();
         part(home).put(timer.row(), new Part.Touch(timer.row(), timer.revision(), DELETE));
-        if (timer.origin() instanceof Origin origin && !timer.isExtended(owed)) {
-            part(home).put(origin.row(), new Part.Touch(origin.row(), origin.revision(), DELETE));
-        }
-        if (owed.revision() == timer.revision()) {
-            // A lapse's check of the key covers this row. See PartTable.clearsRowInUse.
-            Bytes row = OwedAdds.row(timer.key());
-            part(home).put(row, new Part.Touch(row, lapses ? Part.UNCHECKED : timer.revision(), DELETE));
-        }
         if (lapses) {
             lapsing.add(timer);
             part(home).put(timer.key(), new Part.Touch(timer.key(), timer.revision(), DELETE));

@@ -1,12 +1,9 @@
 package io.landfall.core.collection;
 
 import static io.landfall.core.runtime.MemoryAccount.NO_CLIENT;
-import static java.util.Objects.requireNonNull;
 
 import io.landfall.core.collection.DueTimers.Due;
 import io.landfall.core.message.ToLedger;
-import io.landfall.core.model.KeyState;
-import io.landfall.core.model.OwedAdds;
 import io.landfall.core.model.PartState;
 import io.landfall.core.model.Reason;
 import io.landfall.core.model.Timer;
@@ -21,7 +18,6 @@ import io.landfall.core.wire.Bytes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -92,40 +88,24 @@ final class Lapses {
     }
 
     private void lapse(List<Due> timers, Job job) {
-        Map<Bytes, KeyLock> rows = new LinkedHashMap<>();
-        for (Due timer : timers) {
-            rows.computeIfAbsent(timer.key(), cache::pin);
-            if (timer.origin() != null) {
-                rows.computeIfAbsent(OwedAdds.row(timer.key()), cache::pin);
-            }
-        }
-        cache.whenLoaded(List.copyOf(rows.values()), () -> {
-            // The last extension removes the row that has the adds.
-            List<Due> ending = timers.stream()
-                    .filter(timer -> !(timer.hasOwnAdds() && timer.isExtended(owed(timer, rows))))
-                    .toList();
-            List<LapseBatch> batches = batch(ending, rows);
-            rows.values().forEach(cache::unpin);
+        List<KeyLock> keys =
+                timers.stream().map(timer -> cache.pin(timer.key())).toList();
+        cache.whenLoaded(keys, () -> {
+            List<LapseBatch> batches = batch(timers, keys);
+            keys.forEach(cache::unpin);
             // No check covers the write that has cancelled a timer, so that write must have committed.
-            proposals.hold(() -> {
-                finish(timers.size() - ending.size(), job);
-                batches.forEach(batch -> submit(batch, job));
-            });
+            proposals.hold(() -> batches.forEach(batch -> submit(batch, job)));
         });
     }
 
-    private static KeyState owed(Due timer, Map<Bytes, KeyLock> rows) {
-        return timer.origin() == null ? KeyState.ABSENT : requireNonNull(rows.get(OwedAdds.row(timer.key()))).state;
-    }
-
     /// Only timers with the same obstacles share a batch, so a dead collection or a locked key stops no others.
-    private List<LapseBatch> batch(List<Due> timers, Map<Bytes, KeyLock> rows) {
+    private List<LapseBatch> batch(List<Due> timers, List<KeyLock> keys) {
         List<LapseBatch> batches = new ArrayList<>();
         Map<LapseObstacles.Needs, LapseBatch> open = new HashMap<>();
-        for (Due timer : timers) {
-            KeyLock key = requireNonNull(rows.get(timer.key()));
-            boolean lapses = key.state.revision() == timer.revision();
-            LapseObstacles.Needs needs = lapses ? obstacles.needsOf(timer, key) : LapseObstacles.Needs.NOTHING;
+        for (int i = 0; i < timers.size(); i++) {
+            Due timer = timers.get(i);
+            boolean lapses = keys.get(i).state.revision() == timer.revision();
+            LapseObstacles.Needs needs = lapses ? obstacles.needsOf(timer, keys.get(i)) : LapseObstacles.Needs.NOTHING;
             LapseBatch batch = open.get(needs);
             if (batch == null
                     || !batch.hasRoomFor(timer, lapses, context.sizes().fullBytes())) {
@@ -133,7 +113,7 @@ final class Lapses {
                 open.put(needs, batch);
                 batches.add(batch);
             }
-            batch.add(timer, lapses, owed(timer, rows));
+            batch.add(timer, lapses);
         }
         return batches;
     }

@@ -160,7 +160,7 @@ final class LockManager {
     private void consider(LivePart part) {
         LockRequest blocked = null;
         for (LockRequest lockRequest : part.lockRequests) {
-            Reason failed = parts.clearsRowInUse(lockRequest) ? Reason.STALE : lockRequest.failedCheck();
+            Reason failed = lockRequest.failedCheck();
             if (failed == Reason.EXISTS && awaitsAtomicWrite(lockRequest)) {
                 blocked = lockRequest;
             } else if (failed != Reason.NONE) {

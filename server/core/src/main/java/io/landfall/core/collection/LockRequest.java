@@ -79,7 +79,7 @@ final class LockRequest {
 
     /// Whether it puts or deletes, whatever the key holds.
     boolean isBlind() {
-        return !touch.checks() && touch.action() instanceof Action.Put && !part.mayExtend;
+        return !touch.checks() && touch.action() instanceof Action.Put;
     }
 
     /// The rival that this reservation was staged behind, while that is staged.

@@ -60,12 +60,7 @@ public final class OfflineCollection extends OfflineReplica<CollectionReplica> {
             if (KeyRows.state(key, rows.get(GroupRows.Table.KEYS, key.array())).revision() == state.revision()) {
                 Timer timer = Timer.of(state.value());
                 long leftMillis = Timer.deadlineMillis(row) - replica.timerClockMillis();
-                KeyState origin = timerRows.getOrDefault(Timer.row(timer.extendedMillis(), key), state);
-                timers.put(
-                        key,
-                        new Timer(
-                                Math.clamp(leftMillis, 1, timer.ttlMillis()),
-                                Timer.of(origin.value()).adds()));
+                timers.put(key, new Timer(Math.clamp(leftMillis, 1, timer.ttlMillis()), timer.adds()));
             }
         });
         return timers;

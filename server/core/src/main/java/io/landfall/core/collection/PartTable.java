@@ -5,7 +5,6 @@ import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.Action;
 import io.landfall.core.model.KeyState;
-import io.landfall.core.model.OwedAdds;
 import io.landfall.core.model.Part;
 import io.landfall.core.model.PartState;
 import io.landfall.core.model.ProvisionalRevisions;
@@ -258,7 +257,6 @@ final class PartTable {
     private void takeBodyToLog(LivePart part) {
         if (part.isRewritten()) {
             releaseMemory(part);
-            part.keepAddsOfExtendedExpiries();
             part.body = part.bodyToLog();
             charge(part);
         }
@@ -422,17 +420,6 @@ final class PartTable {
                     new ToLedger.PartReply(
                             request.ticket(), context.group(), request.question(), refused, false, doubtful));
         });
-    }
-
-    /// Whether it clears away a cancelled expiry's [OwedAdds] while an open part has that row. It must give way, since
-    /// it
-    /// writes no client's key, and so may not revoke or overtake anybody.
-    boolean clearsRowInUse(LockRequest request) {
-        return request.part.hasTimers
-                && request.part.isNew()
-                && request.touch.checks()
-                && OwedAdds.isRow(request.lock.key)
-                && (request.lock.firstHolder() != null || revoked.anyHas(request.lock));
     }
 
     private boolean mayFailCheck(KeyLock lock, long revision) {

@@ -12,8 +12,7 @@ import org.jspecify.annotations.Nullable;
 /// Finds the timers that are due, and hands them to [Lapses]. Timers stay in the store until then, so a collection
 /// may have any number. One that has none costs nothing.
 ///
-/// Invariant: every timer's row is being lapsed, or lies at or after the start of one of the two sweeps, or has
-/// the adds of an extension for which that holds.
+/// Invariant: every timer's row is being lapsed, or lies at or after the start of one of the two sweeps.
 final class TimerSweeper {
     /// Timers that fall due within one tick share transactions, and one read of the store.
     private static final long TICK_NANOS = MILLISECONDS.toNanos(400);

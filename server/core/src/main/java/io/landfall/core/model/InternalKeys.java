@@ -7,7 +7,6 @@ import io.landfall.core.wire.Bytes;
 public final class InternalKeys {
     static final byte MARK = (byte) 0xFF;
     static final byte TIMER = 1;
-    static final byte OWED_ADDS = 2;
 
     private InternalKeys() {}
 
@@ -17,7 +16,7 @@ public final class InternalKeys {
 
     /// What to name to a client in place of a key, which may be internal.
     public static Bytes shown(Bytes key) {
-        return Timer.isRow(key) ? Timer.keyOf(key) : OwedAdds.isRow(key) ? OwedAdds.keyOf(key) : key;
+        return Timer.isRow(key) ? Timer.keyOf(key) : key;
     }
 
     static boolean isOfKind(Bytes key, byte kind) {

@@ -13,10 +13,7 @@ import java.util.List;
 /// The row's key is one of the [InternalKeys]: its kind, a time in 8 bytes, and the key that expires. A gateway leaves
 /// the time at 0, so that a resend has the same content. The collection's leader sets it to the deadline, by its own
 /// clock, which puts the rows in the order in which they are due.
-///
-/// @param dropsAdds whether its put is not to extend an expiry, even with the same value
-/// @param extendedMillis if it extends an expiry that has adds, the deadline of the row that has those. Otherwise 0
-public record Timer(long ttlMillis, List<Add> adds, boolean dropsAdds, long extendedMillis) {
+public record Timer(long ttlMillis, List<Add> adds) {
     /// With a UUIDv7 after it, the name of a lapse whose outcome a retention covers.
     public static final String LAPSE_PREFIX = "expiry-timed-";
 
@@ -28,24 +25,15 @@ public record Timer(long ttlMillis, List<Add> adds, boolean dropsAdds, long exte
     /// @param collection its group
     public record Add(int collection, Bytes key, long delta) {}
 
-    public Timer(long ttlMillis, List<Add> adds) {
-        this(ttlMillis, adds, false, 0);
-    }
-
     public static Timer of(Value value) {
         Decoder in = new Decoder(((Value.Binary) value).bytes().array());
-        long ttlMillis = in.number();
-        List<Add> adds = in.list(add -> new Add(add.integer(), add.bytes(), add.signed()));
-        return in.hasMore() ? new Timer(ttlMillis, adds, in.flag(), in.number()) : new Timer(ttlMillis, adds);
+        return new Timer(in.number(), in.list(add -> new Add(add.integer(), add.bytes(), add.signed())));
     }
 
     public Value toValue() {
         Encoder out = new Encoder()
                 .number(ttlMillis)
                 .list(adds, (add, o) -> o.number(add.collection).bytes(add.key).signed(add.delta));
-        if (dropsAdds || extendedMillis != 0) {
-            out.flag(dropsAdds).number(extendedMillis);
-        }
         return new Value.Binary(new Bytes(out.toArray()));
     }
 

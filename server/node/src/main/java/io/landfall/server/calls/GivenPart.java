@@ -15,6 +15,7 @@ import io.landfall.core.model.Value;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Encoder;
 import io.landfall.server.common.ApiException;
+import io.netty.util.AsciiString;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -151,6 +152,9 @@ final class GivenPart {
         }
         for (int i = 0; i < expiring.size(); i++) {
             Touch put = expiring.get(i);
+            if (put.value == Value.TEXT) {
+                put.timer().requireAddIfReserving(new AsciiString(request, put.valueAt, put.valueLength, false));
+            }
             put.timer().touch(collection, Bytes.of(keyOf(put)), catalog).write(scratch);
         }
         return scratch.toArray();
@@ -281,7 +285,6 @@ final class GivenPart {
                 }
                 case Put.TTL_FIELD_NUMBER << FIELD | SIZED -> put.timer().readTtl(fields);
                 case Put.ON_EXPIRY_FIELD_NUMBER << FIELD | SIZED -> put.timer().readAdd(fields);
-                case Put.DROP_ADDS_FIELD_NUMBER << FIELD -> put.timer().dropsAdds = fields.in.readBool();
                 default -> throw ProtoReader.unknown(tag, Put.getDescriptor());
             }
         }

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /// The `ttl` and `on_expiry` of one put, as a client gave them.
@@ -25,9 +26,11 @@ final class GivenTimer {
         }
     }
 
+    /// What the clients' `reserve` puts.
+    private static final Pattern RESERVATION = Pattern.compile("reserved [1-9][0-9]{0,18} of .", Pattern.DOTALL);
+
     private final List<Add> adds = new ArrayList<>(1);
     private @Nullable GivenDuration ttl;
-    boolean dropsAdds;
 
     void readTtl(ProtoReader fields) throws IOException {
         ttl = GivenDuration.read(fields, ttl);
@@ -59,6 +62,14 @@ final class GivenTimer {
         adds.forEach(add -> visitor.accept(add.collectionOr(own)));
     }
 
+    /// A put replaces its key's adds, and only the caller knows whether a reservation's amount is still owed.
+    void requireAddIfReserving(CharSequence text) {
+        if (adds.isEmpty() && RESERVATION.matcher(text).lookingAt()) {
+            throw ApiException.invalid("a reservation with a ttl and no add would give nothing back when it lapses."
+                    + " Repeat its add in onExpiry; or, if nothing is owed, put other text");
+        }
+    }
+
     /// Checks it, and gives the put of its row.
     Part.Touch touch(String own, Bytes key, Catalog catalog) {
         long ttlMillis = ttl == null ? 0 : ttl.longMillis("ttl", RequestLimits.TTL);
@@ -81,8 +92,6 @@ final class GivenTimer {
             checked.add(new Timer.Add(group, add.key, add.delta));
         }
         return new Part.Touch(
-                Timer.row(0, key),
-                Part.UNCHECKED,
-                new Action.Put(new Timer(ttlMillis, checked, dropsAdds, 0).toValue()));
+                Timer.row(0, key), Part.UNCHECKED, new Action.Put(new Timer(ttlMillis, checked).toValue()));
     }
 }

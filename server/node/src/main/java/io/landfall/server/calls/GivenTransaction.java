@@ -122,10 +122,7 @@ public final class GivenTransaction {
         shortest.addPartsBuilder()
                 .setCollection("c")
                 .addActionsBuilder()
-                .setPut(part.getActions(0).getPut().toBuilder()
-                        .clearTtl()
-                        .clearOnExpiry()
-                        .clearDropAdds());
+                .setPut(part.getActions(0).getPut().toBuilder().clearTtl().clearOnExpiry());
         return shortest.build().getSerializedSize() <= bytes;
     }
 

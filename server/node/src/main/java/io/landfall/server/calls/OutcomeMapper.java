@@ -177,8 +177,7 @@ public final class OutcomeMapper {
 
     /// A put that has only the timer's `ttl` and `on_expiry`.
     public static Put expiry(Timer timer, IntFunction<String> names) {
-        Put.Builder put =
-                Put.newBuilder().setTtl(Durations.fromMillis(timer.ttlMillis())).setDropAdds(timer.dropsAdds());
+        Put.Builder put = Put.newBuilder().setTtl(Durations.fromMillis(timer.ttlMillis()));
         for (Timer.Add add : timer.adds()) {
             put.addOnExpiryBuilder()
                     .setCollection(names.apply(add.collection()))

@@ -8,7 +8,6 @@ import io.landfall.api.Entry;
 import io.landfall.core.collection.CollectionRecords;
 import io.landfall.core.ledger.ImportedLedger;
 import io.landfall.core.model.KeyState;
-import io.landfall.core.model.OwedAdds;
 import io.landfall.core.model.Timer;
 import io.landfall.core.model.TransactionId;
 import io.landfall.core.model.TransactionOutcome;
@@ -188,10 +187,6 @@ public final class ImportedGroups implements AutoCloseable {
             Timer timer = new Timer(Durations.toMillis(exported.expiry().getTtl()), adds);
             Bytes row = CollectionRecords.timerRow(key, timer, TIMER_CLOCK_MILLIS);
             CollectionRecords.writeKey(row, new KeyState(revision, writer, timer.toValue()), out);
-            if (!adds.isEmpty()) {
-                Value owed = new OwedAdds(OwedAdds.hash(value), Timer.deadlineMillis(row)).toValue();
-                CollectionRecords.writeKey(OwedAdds.row(key), new KeyState(revision, writer, owed), out);
-            }
         }
         return out.toArray();
     }
