@@ -12,7 +12,28 @@
 
 **Cost.** None was seen for honest callers. Beside such a caller they still wait about 5 s each. If that matters, revoke its token.
 
-## Still open
+## Two ways round that fix
 
 A second tester got round the fix in two ways: the false names read another key first, or the honest function does. A turn has one age for all its keys, which is fixed at its first read. And an honest part gives way to any older turn.
-Mending that means that turns and parts no longer share one order, on which their freedom from deadlock rests. No such fix was built. `FalseAgeTest.knownIssueButNotIfEachOfThoseNames…` is expected to fail, and shows the first way.
+We had guessed that a mend must give turns and parts different orders, and so risk deadlock. It need not.
+
+**Fix.** A turn only protects a write, so the leader judges what turns achieve, and not what age they claim (`UnusedTurns`). When turns that ended with no part have had a key for a second,
+and no reader's write was staged meanwhile, the key suspends its turns for 10 s. A name that has brought no part to that collection then reads at once, and keeps nobody waiting.
+One that loses gets a real turn for its retry. Further unused turns prolong the suspension. It needs no wall clock, and changes nothing that is stored or sent.
+
+**Tests.** `UnusedTurnsTest` puts six kinds of liar beside five kinds of honest caller, a slow function among blind writers, and an overload. Of the first two's 36 cases, 32 failed before.
+The expected failure in `FalseAgeTest` is now a plain test. Over HTTP on `landfall dev`, with both ways round at once, none of five honest calls committed in 10 s. Now all do, in 0.1 to 0.2 s.
+
+**Cost.** Honest callers cause a suspension too, if they all give up or pause for a second. For the next 10 s a contended call on that key runs its function once more, and its excess is refused at the retry.
+In simulated time an overloaded key that could serve 22 a second still committed 21 to 23 beside each liar. A collection keeps up to 16 suspended keys in memory.
+
+**What failed.**
+
+- Keeping the count only while the key was in use. A liar that released each turn left gaps in which the count was forgotten, and slow calls took up to 6 s.
+- Slow functions suspend their key as well. More of them were then let in, and one of 3 s ran until its deadline in `LastingOverloadTest`. Neither counting only turns that had held the key,
+  nor letting a late part clear the count, helped. [Having a slow reader wait for a late one](slow-function-starves.md#a-slow-reader-waits-for-a-late-one) did.
+
+## Still open
+
+A liar that first submits a losing attempt under each name is taken for a retry. `UnusedTurnsTest.knownIssueALiarWhoseNames…` shows that, and is expected to fail.
+A leader cannot tell those turns from the second runs of slow functions, which also run out. Suspending them too would take away the long turns that slow functions need. That was not run.

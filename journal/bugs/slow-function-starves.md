@@ -20,3 +20,18 @@ Each loop keeps up to 2 MiB of notes. A change of leader loses them, which costs
 **What was tried for that.** With a longest turn of 15 s, a function of 12 s gets through. But that only moves the limit, and a caller that dies would hold its keys longer than a stuck part does.
 A long turn from the second run on passed the tests of hot keys, and would let a function take half of its deadline. It was not kept: at the default deadline the 10 s limit leaves next to no gain, and
 it needs a note for every transaction. Nothing was tried for a function that gives up. Its reads are checked under another name, so a fix must change what is sent.
+
+## A slow reader waits for a late one
+
+A reader was answered anyway once its line had stood still for 2 s, even behind a long turn. A slow function then spent a whole run that was sure to lose. Now one that has earned a long turn waits for a holder in a late attempt.
+Together with [suspended turns](false-age-starves-readers.md#two-ways-round-that-fix), which keep doomed first runs out of the line, that mends the slow functions that give no age.
+
+These are eight seeds of `LastingOverloadTest`'s overload of slow functions. Each cell has the seconds of 60 that went to runs which committed, and then the slowest call.
+
+| | Functions of 3 s | Of 0.5 s, with no age |
+| --- | --- | --- |
+| Before | 33 to 42; 25 to 28 s | 26 to 30; 6 to 7 s |
+| Suspended turns alone | 42 to 48; one timed out | 44 to 45; 8 to 15 s |
+| And waiting for a late holder | 42 to 48; 24 to 26 s | the same |
+
+`slowFunctionsGoOnCommittingAndTheirExcessIsRefused` fails without the wait. `slowFunctionsThatGiveNoAgeCommitNearTheCeiling`, which asks for 40, is no longer expected to fail.

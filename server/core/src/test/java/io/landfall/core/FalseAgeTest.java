@@ -1,7 +1,6 @@
 package io.landfall.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.core.collection.CollectionReplica;
 import io.landfall.core.message.ToCollection;
@@ -28,12 +27,11 @@ class FalseAgeTest {
         assertThat(answersWith(2)).isPositive();
     }
 
-    /// See "A caller that lies about its age" among the known issues.
     @Test
-    void knownIssueButNotIfEachOfThoseNamesReadsAnotherKeyFirst() {
+    void alsoIfEachOfThoseNamesReadsAnotherKeyFirst() {
         waitForAnAnswer(this::forgeInTwoReads);
 
-        assertThatThrownBy(() -> assertThat(answersWith(2)).isPositive()).isInstanceOf(AssertionError.class);
+        assertThat(answersWith(2)).isPositive();
     }
 
     private void waitForAnAnswer(Runnable forger) {
@@ -56,19 +54,24 @@ class FalseAgeTest {
     }
 
     private void forge(boolean whole) {
-        while (forged - answersWith(1) < 3) {
+        for (int sent = 0; needsAnotherRead(sent); sent++) {
             rig.receiveNow(new ToCollection.TakeTurn(
                     new ToCollection.Read(List.of(KEY)), Bytes.of("forged-" + forged++), 1, whole, 2_000));
         }
     }
 
     private void forgeInTwoReads() {
-        while (forged - answersWith(1) < 3) {
+        for (int sent = 0; needsAnotherRead(sent); sent++) {
             Bytes name = Bytes.of("forged-" + forged++);
             rig.receiveNow(
                     new ToCollection.TakeTurn(new ToCollection.Read(List.of(name, name, name)), name, 1, false, 2_000));
             rig.receiveNow(new ToCollection.TakeTurn(new ToCollection.Read(List.of(KEY)), name, 1, false, 2_000));
         }
+    }
+
+    /// No read stays open on a key whose turns are suspended.
+    private boolean needsAnotherRead(int sentJustNow) {
+        return sentJustNow < 4 && forged - answersWith(1) < 3;
     }
 
     private long answersWith(int keys) {

@@ -93,14 +93,19 @@ class LastingOverloadTest {
         assertThat(fewestCommitsInTenSecondsOfTheSurge()).isGreaterThan(40);
     }
 
-    /// The last assertion is expected to fail: see "Overloaded keys that are read together" in the known
-    /// issues. It asks for half of what the keys could serve.
+    /// See "Overloaded keys that are read together" in the known issues. The limit of all other mixes is expected to
+    /// fail if no caller gives an age. Half of what the keys could serve is expected to fail for all.
     @ParameterizedTest
     @MethodSource("crossings")
     void readersThatCrossCommitNearTheCeiling(List<Kind> mix) {
         assertThatASurgeStarvesNobodyAndEnds(mix);
         long fewest = fewestCommitsInTenSecondsOfTheSurge();
         assertThat(fewest).isGreaterThan(10);
+        if (mix.stream().allMatch(kind -> kind.style() == UNDATED)) {
+            assertThatThrownBy(() -> assertThat(fewest).isGreaterThan(40)).isInstanceOf(AssertionError.class);
+        } else {
+            assertThat(fewest).isGreaterThan(40);
+        }
         assertThatThrownBy(() -> assertThat(fewest).isGreaterThan(110)).isInstanceOf(AssertionError.class);
     }
 
@@ -175,7 +180,6 @@ class LastingOverloadTest {
                 .containsExactly(End.COMMITTED, End.COMMITTED);
     }
 
-    /// The last assertion is expected to fail, as part of the same known issue.
     /// It asks for two thirds of the keys' time.
     @Test
     void slowFunctionsThatGiveNoAgeCommitNearTheCeiling() {
@@ -184,9 +188,8 @@ class LastingOverloadTest {
         leaders.pass(HotKeyCaller.DEADLINE_MILLIS);
 
         long usedMillis = commitsBetween(30, 90) * slow.workMillis();
-        assertThat(usedMillis).isGreaterThan(20_000);
+        assertThat(usedMillis).isGreaterThan(40_000);
         assertThatNobodyStarved();
-        assertThatThrownBy(() -> assertThat(usedMillis).isGreaterThan(40_000)).isInstanceOf(AssertionError.class);
     }
 
     /// A call may be refused, or lost if it is not retried. But none keeps trying until its deadline.
