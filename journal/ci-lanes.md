@@ -29,3 +29,5 @@ Now the lanes that only compute go first. The modules' tests and most system tes
 Those share the machine unpinned: a node is sized by the cores that its test sees, and five JVMs that start at once gain by their neighbours' idle cores.
 
 No test changed, **but those that use real time meet less load by accident,** and so will find fewer bugs by it. Nothing is run twice.
+
+`OutcomesTest` is in the last phase too. With over 200 runnable threads on 32 cores, its 60 rivals made a line of 3.2 s, and the key rightly refused the last of them as saturated.
