@@ -134,6 +134,29 @@ class AtomicTest {
         assertThat(valueRead()).isEqualTo(new Value.Int(2));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itsLockDoesNotSpreadToTheOtherKeysOfAPartThatWaitsForIt(boolean wasRevoked) {
+        if (wasRevoked) {
+            trio.holdMillis = 0;
+            trio.submitToA("both", put(KEY, 2), put(OTHER, 2));
+        }
+        trio.holdMillis = TransactionHeader.ATOMIC;
+        book();
+        trio.holdMillis = 10_000;
+        trio.heldUp = (_, message) -> isStepOf(message, wasRevoked ? 1 : 0);
+        if (!wasRevoked) {
+            trio.submitToA("both", put(KEY, 2), put(OTHER, 2));
+        }
+        trio.pass(6_000);
+
+        trio.submit("third", update(OTHER, 0, 3), null);
+
+        assertThat(kind(trio.lookUp("third"))).isEqualTo(COMMITTED);
+        deliverAll();
+        assertThat(kind(trio.lookUp("both"))).isEqualTo(wasRevoked ? TransactionOutcome.Kind.LOST : COMMITTED);
+    }
+
     @Test
     void noOrdinaryPartIsStagedBehindIt() {
         book();

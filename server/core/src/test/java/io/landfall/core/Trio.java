@@ -68,12 +68,24 @@ final class Trio {
         for (int collection : List.of(A, B, C)) {
             Part.Touch touch = collection == A ? inA : collection == B ? inB : inC;
             if (touch != null) {
-                Encoder body = new Encoder();
-                new Part(Part.UNCHECKED, List.of(touch)).write(body);
                 collections.add(collection);
-                bodies.add(body.toArray());
+                bodies.add(body(touch));
             }
         }
+        send(name, collections, bodies);
+    }
+
+    void submitToA(String name, Part.Touch... touches) {
+        send(name, List.of(A), List.of(body(touches)));
+    }
+
+    private static byte[] body(Part.Touch... touches) {
+        Encoder body = new Encoder();
+        new Part(Part.UNCHECKED, List.of(touches)).write(body);
+        return body.toArray();
+    }
+
+    private void send(String name, List<Integer> collections, List<byte[]> bodies) {
         TransactionHeader header = new TransactionHeader(id(name), 7, 1 + nowMillis, holdMillis);
         shard.receiveNow(new ToLedger.Submit(header, collections, bodies, timeoutMillis, 300_000, origin));
         pass(100);

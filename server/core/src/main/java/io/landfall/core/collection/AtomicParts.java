@@ -24,6 +24,9 @@ final class AtomicParts {
     /// A coordinator that has been asked for this long, and has not said what it waits for, is itself the cause.
     private static final long SILENT_NANOS = SECONDS.toNanos(1);
 
+    /// A part that has been staged for this long waits for a fault to end.
+    private static final long STUCK_NANOS = SECONDS.toNanos(5);
+
     /// One part's place among them.
     static final class Staging {
         private final LivePart part;
@@ -56,6 +59,7 @@ final class AtomicParts {
     }
 
     private final GroupContext context;
+    private @Nullable Staging earliest;
     private @Nullable Staging latest;
     private long stagings;
 
@@ -73,7 +77,9 @@ final class AtomicParts {
         if (part.header.isAtomic()) {
             Staging staging = new Staging(part, ++stagings);
             staging.earlier = latest;
-            if (latest != null) {
+            if (latest == null) {
+                earliest = staging;
+            } else {
                 latest.later = staging;
             }
             latest = staging;
@@ -89,7 +95,9 @@ final class AtomicParts {
             } else {
                 staging.later.earlier = staging.earlier;
             }
-            if (staging.earlier != null) {
+            if (staging.earlier == null) {
+                earliest = staging.later;
+            } else {
                 staging.earlier.later = staging.later;
             }
             if (staging.whenFinal != null) {
@@ -146,13 +154,31 @@ final class AtomicParts {
         }
         waiter.explainedNanos = nowNanos;
         for (LockRequest wanted : waiter.lockRequests) {
-            if ((wanted.isBlockedByHolders() || wanted.failedAdd().isFailedAdd())
-                    && earliestHolder(wanted.lock) instanceof LockRequest holder
-                    && explain(holder) instanceof LockedKey lock) {
+            if (holderInTheWayOf(wanted) instanceof LockRequest holder && explain(holder) instanceof LockedKey lock) {
                 context.reply(waiter.asker, new ToLedger.LockedOut(waiter.ticket, lock));
                 return;
             }
         }
+    }
+
+    /// Whether nothing bounds its wait, because a stuck atomic part is in its way.
+    boolean blocksIndefinitely(LivePart waiter, long nowNanos) {
+        if (isStuck(earliest, nowNanos)) {
+            for (LockRequest wanted : waiter.lockRequests) {
+                if (holderInTheWayOf(wanted) instanceof LockRequest holder && isStuck(holder.part.staging, nowNanos)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private static boolean isStuck(@Nullable Staging staging, long nowNanos) {
+        return staging != null && nowNanos - staging.sinceNanos >= STUCK_NANOS;
+    }
+
+    private static @Nullable LockRequest holderInTheWayOf(LockRequest wanted) {
+        return wanted.failedAdd().isFailedAdd() || wanted.isBlockedByHolders() ? earliestHolder(wanted.lock) : null;
     }
 
     private static @Nullable LockRequest earliestHolder(KeyLock lock) {

@@ -228,7 +228,11 @@ final class LockManager {
         return awaits;
     }
 
+    /// A claim cannot be revoked, so one with no end would spread an atomic lock to the waiter's other keys.
     private void claim(LivePart part) {
+        if (parts.atomics().blocksIndefinitely(part, nowNanos)) {
+            return;
+        }
         for (LockRequest lockRequest : part.lockRequests) {
             lockRequest.lock.claim(lockRequest, pass);
         }
