@@ -23,6 +23,7 @@ final class Scene implements AutoCloseable {
 
     private final Calls calls;
     private int ids;
+    private int gateway = -1;
 
     Scene(String... collections) {
         Plan plan = Plans.idle(2, List.of(collections));
@@ -36,12 +37,22 @@ final class Scene implements AutoCloseable {
         pass(10);
     }
 
+    /// Otherwise each call goes to any node.
+    void callThrough(int node) {
+        gateway = node;
+    }
+
     /// The result waits for the answer.
     Supplier<Answer> start(String call) {
         List<Answer> answers = new ArrayList<>();
         Call.Builder given = parse(call, Call.class).toBuilder();
         int deadlineMillis = given.getDeadlineMillis() == 0 ? 30_000 : given.getDeadlineMillis();
-        calls.send(given.setDeadlineMillis(deadlineMillis), result -> answers.add(result.heard()));
+        given.setDeadlineMillis(deadlineMillis);
+        if (gateway < 0) {
+            calls.send(given, result -> answers.add(result.heard()));
+        } else {
+            calls.send(cluster.host(gateway), given, result -> answers.add(result.heard()));
+        }
         return () -> {
             var _ = world.runUntil(() -> !answers.isEmpty(), Simulation.PATIENCE);
             return answers.getFirst();

@@ -55,6 +55,7 @@ class StaleRetentionTest {
         Host leader = leaderOf(collection);
         keepChanges(directory, 2);
 
+        world.wires().loseDetours();
         world.wires().cutBothWays(directory.id(), leader.id());
         keepChanges(directory, 3600);
         // Some of these have a coordinator that the leader can reach.

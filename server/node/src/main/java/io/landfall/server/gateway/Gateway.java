@@ -263,6 +263,9 @@ public final class Gateway {
             } else if (now - call.sentNanos >= loop().patienceNanos(call.patienceNanos)) {
                 call.patienceNanos =
                         leaderCache.isFirstHand(call.errand.group()) ? 3 * ASK_AGAIN_NANOS : ASK_AGAIN_NANOS;
+                if (call.errand.requester().equals(Requester.NODE)) {
+                    bus.doubtLinkTo(call.errand.group()); // A client can ask another node instead.
+                }
                 leaderCache.doubt(call.errand.group(), now);
                 send(call, now);
             }

@@ -1,11 +1,6 @@
 package io.landfall.server.messaging;
 
 import io.landfall.core.directory.Catalog;
-import io.landfall.core.message.BetweenShards;
-import io.landfall.core.message.Message;
-import io.landfall.core.message.ToCollection;
-import io.landfall.core.message.ToGateway;
-import io.landfall.core.message.ToLedger;
 import io.landfall.replication.loop.Loop;
 import io.landfall.replication.net.Network;
 import io.netty.buffer.ByteBuf;
@@ -14,8 +9,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/// Carries the messages between coordinators and collections through other nodes, while the link between the two is
-/// broken. Both may keep their majorities then, so no election would help, and a COMMIT could outlast its hold.
+/// Carries the protocol's messages through other nodes, while the link between two is broken. The leaders at both ends
+/// may keep their majorities then, so no election would help, and a COMMIT could outlast its hold.
 ///
 /// [PathSearch] finds the way. A message names the nodes that it has yet to visit, so those keep no state for it.
 ///
@@ -57,9 +52,9 @@ public final class DetourRouter {
     }
 
     /// Sends the message by a detour if one is in use for it, and says whether it did.
-    boolean carry(Loop loop, int node, int inbox, Message message, Consumer<ByteBuf> writer) {
+    boolean carry(Loop loop, int node, int inbox, Consumer<ByteBuf> writer) {
         int[] stops = search.stopsTo(node);
-        if (stops == null || !isAboutAPart(message, inbox)) {
+        if (stops == null) {
             return false;
         }
         networkTo(stops[0]).send(loop, stops[0], Network.Channel.DETOUR, inbox, frame -> {
@@ -89,17 +84,6 @@ public final class DetourRouter {
         boolean sameCell = Math.max(self, node) < nodes.size()
                 && nodes.get(self).cell() == nodes.get(node).cell();
         return sameCell ? direct : usual;
-    }
-
-    /// A client's own requests hold no keys, and it can ask another node.
-    private static boolean isAboutAPart(Message message, int inbox) {
-        return switch (message) {
-            case ToCollection.Pend _, ToCollection.Step _, ToCollection.Last _, ToCollection.Forget _ -> true;
-            case ToCollection.Recheck _, ToLedger.AwaitsWatermark _, BetweenShards _ -> true;
-            case ToLedger.PartReply _, ToLedger.Overdue _, ToLedger.Wound _, ToLedger.Blocked _ -> true;
-            case ToGateway.NotLeader _ -> inbox > Catalog.DIRECTORY;
-            default -> false;
-        };
     }
 
     private void arrived(Loop loop, int neighbour, int key, ByteBuf message) {

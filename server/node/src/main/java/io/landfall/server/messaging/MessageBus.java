@@ -130,6 +130,11 @@ public final class MessageBus {
         }
     }
 
+    /// Tests only the link to the group's supposed leader, and goes round it if it is broken.
+    public void doubtLinkTo(int group) {
+        detours.doubt(leaderCache.target(group), group, group);
+    }
+
     public void sendTo(int node, int inbox, ReplyAddress from, Message message) {
         transmit(node, inbox, from, false, message);
     }
@@ -194,7 +199,7 @@ public final class MessageBus {
         if (client != MemoryAccount.NO_CLIENT) {
             outgoing.fixedInt(tenants.fingerprintOf(client));
         }
-        if (!detours.carry(loop, node, inbox, message, writer)) {
+        if (!detours.carry(loop, node, inbox, writer)) {
             network.send(loop, node, Network.Channel.APPLICATION, inbox, writer);
         }
         outgoing.recycle();

@@ -5,8 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.core.directory.Catalog;
-import io.landfall.core.message.ToLedger;
-import io.landfall.core.model.Ticket;
 import io.landfall.replication.loop.Loop;
 import io.landfall.replication.net.Network;
 import io.landfall.server.common.RelaySettings;
@@ -175,7 +173,7 @@ class DetourRouterTest {
     private boolean arrives(int from, int to) {
         Consumer<ByteBuf> writer = out -> out.writeInt(77);
         Peer sender = peers.get(from);
-        if (!sender.detours.carry(loop, to, SHARD, new ToLedger.Wound(new Ticket(1, 1, 1)), writer)) {
+        if (!sender.detours.carry(loop, to, SHARD, writer)) {
             sender.relay.send(loop, to, Network.Channel.APPLICATION, SHARD, writer);
         }
         loop.run(MILLISECONDS.toNanos(20));

@@ -50,6 +50,7 @@ public final class Wires {
     private final long[] carried = new long[Channel.values().length];
     private Weather weather = Weather.CALM;
     private boolean sparesProbes;
+    private boolean losesDetours;
 
     Wires(World world) {
         this.world = world;
@@ -101,6 +102,11 @@ public final class Wires {
     /// From now on delays spare the probes, so a late node is not shunned. That is also so if two others already are.
     public void spareProbes() {
         sparesProbes = true;
+    }
+
+    /// From now on no message gets round a cut, as when no search finds a path.
+    public void loseDetours() {
+        losesDetours = true;
     }
 
     /// This one way loses that share of its packets. As under TCP, that shows as delays and in a count of resends.
@@ -219,7 +225,7 @@ public final class Wires {
     }
 
     private void weather(SimulatedNetwork from, Connection.@Nullable Session session, Machine to, Message message) {
-        if (world.chance(weather.loss)) {
+        if (world.chance(weather.loss) || (losesDetours && message.channel() == Channel.DETOUR)) {
             return;
         }
         if (world.chance(weather.duplication)) {
