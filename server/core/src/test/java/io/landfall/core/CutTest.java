@@ -170,7 +170,10 @@ class CutTest {
         Retention brief = new Retention(0, 0, 0, 1_000);
         rig.age(brief, Rig.WALL_MILLIS, 1);
         answer(stage("booking"), new PartState.Committed(1));
-        rig.age(brief, Rig.WALL_MILLIS + 1_000, 5);
+        for (int second = 1; second <= 5; second++) {
+            rig.receive(new CutOrder(CutStep.PROBE, ATTEMPT + second, 0, List.of(), second));
+            rig.age(brief, Rig.WALL_MILLIS + 1_000L * second, 1);
+        }
         rig.reload();
         rig.receive(new ToGroup.CopyLog(1, 10));
         assertThat(rig.answers).endsWith(new ToGateway.Pruned(2));
@@ -194,7 +197,7 @@ class CutTest {
 
     private void order(CutStep... steps) {
         for (CutStep step : steps) {
-            rig.receive(new CutOrder(step, ATTEMPT, 100, List.of(A)));
+            rig.receive(new CutOrder(step, ATTEMPT, 100, List.of(A), 0));
         }
     }
 

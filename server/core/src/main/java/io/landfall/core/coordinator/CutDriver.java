@@ -263,7 +263,7 @@ final class CutDriver {
     }
 
     private void order(CutStep step, int limitMillis, List<Integer> wanted) {
-        order = new CutOrder(step, attempt, limitMillis, wanted);
+        order = new CutOrder(step, attempt, limitMillis, wanted, feed.cuts());
         orderedNanos = context.nanoTime();
         reports.clear();
         send(order);

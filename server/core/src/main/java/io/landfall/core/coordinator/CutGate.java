@@ -70,6 +70,7 @@ final class CutGate {
         if (order.attempt() < attempt) {
             return;
         }
+        ledger.feed().heardOfCut(order.lastKept());
         if (order.attempt() > attempt) {
             giveUp();
             attempt = order.attempt();

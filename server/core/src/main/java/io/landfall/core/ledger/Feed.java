@@ -1,5 +1,7 @@
 package io.landfall.core.ledger;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.landfall.core.message.ReplyAddress;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToGroup;
@@ -17,6 +19,9 @@ import java.util.List;
 
 /// A shard's [FeedRows] as its leader has decided them so far, and the copies that a backup asks of the shard.
 public final class Feed {
+    /// Cuts come each second, and a shard hears of each as the next begins.
+    private static final long LEAST_STALL_MILLIS = 3_000;
+
     private final GroupContext context;
     private final ProposalBatcher proposals;
     private final LedgerReplica replica;
@@ -26,6 +31,10 @@ public final class Feed {
     private boolean isOn;
     private long position;
     private long cuts;
+    private long lastCutHeardOf;
+    private long heardOfCutNanos;
+    private long agedNanos;
+    private long promisedMillis = Long.MAX_VALUE;
 
     Feed(GroupContext context, ProposalBatcher proposals, LedgerReplica replica) {
         this.context = context;
@@ -37,6 +46,8 @@ public final class Feed {
         isOn = applied.isOn();
         position = applied.position();
         cuts = applied.cuts();
+        heardOfCutNanos = context.nanoTime();
+        agedNanos = heardOfCutNanos;
     }
 
     public boolean isOn() {
@@ -52,14 +63,40 @@ public final class Feed {
         position += isOn ? 1 : 0;
     }
 
-    void age(long keptMillis, long wallMillis) {
-        if (isOn != (keptMillis != Retention.NO_FEED)) {
+    /// In the first shard, the number of the last cut that was kept.
+    public long cuts() {
+        return cuts;
+    }
+
+    public void heardOfCut(long number) {
+        if (number != lastCutHeardOf) {
+            lastCutHeardOf = number;
+            heardOfCutNanos = context.nanoTime();
+        }
+    }
+
+    /// The feed is kept for an eighth longer than is promised, which is a new reader's lead over the pruning.
+    void age(Retention retention, long wallMillis) {
+        promisedMillis = retention.feedKeptMillis();
+        if (awaitsACut(retention)) {
+            ageClock.leaveOutSince(agedNanos);
+        }
+        agedNanos = context.nanoTime();
+        if (isOn != (promisedMillis != Retention.NO_FEED)) {
             isOn = !isOn;
             position++;
             proposals.decide().choice(LedgerReplica.Decision.FEED).flag(isOn);
         } else if (isOn) {
-            ageClock.tick(keptMillis, wallMillis);
+            ageClock.tick(promisedMillis + promisedMillis / 8, wallMillis);
         }
+    }
+
+    /// No reader can get past the last cut, so the time without one does not count. But the feed is of no use once the
+    /// changes that it names are gone.
+    private boolean awaitsACut(Retention retention) {
+        long stalledMillis = NANOSECONDS.toMillis(context.nanoTime() - heardOfCutNanos)
+                - Math.max(LEAST_STALL_MILLIS, Retention.stepMillis(promisedMillis));
+        return stalledMillis > 0 && stalledMillis <= retention.longestFeedMillis() - promisedMillis;
     }
 
     /// Returns the cut's number. The feed must be on.
@@ -84,11 +121,11 @@ public final class Feed {
         proposals.hold(() -> replica.answerFromRows(from, rows -> LedgerRecords.rows(rows, request, context.sizes())));
     }
 
-    /// A request for no entries is told where the feed ends, and as `reached`, after which position it begins.
+    /// A request for no entries is told where the feed ends, and as `reached`, after which position to begin.
     public void copy(ReplyAddress from, ToGroup.CopyLog request) {
         proposals.hold(() -> {
             if (applied.isOn() && (request.limit() == 0 || request.after() >= applied.position())) {
-                long reached = request.limit() == 0 ? applied.ages().prunedThrough() : request.after();
+                long reached = request.limit() == 0 ? applied.ages().olderThan(promisedMillis) : request.after();
                 context.reply(
                         from,
                         new ToGateway.Records(

@@ -220,7 +220,7 @@ public final class LedgerShard {
             return;
         }
         horizon.advance(retention, wallMillis);
-        feed.age(retention.feedKeptMillis(), wallMillis);
+        feed.age(retention, wallMillis);
     }
 
     /// Whether nothing may be said or recorded of this ID any more. Once true, it stays true.

@@ -38,14 +38,20 @@ public sealed interface BetweenShards extends Message {
     /// @param attempt higher than that of any earlier attempt, by any driver
     /// @param limitMillis how long the leader waits for the next order, before it gives the attempt up
     /// @param collections with PAUSE, those whose revisions are wanted
-    record CutOrder(CutStep step, long attempt, int limitMillis, List<Integer> collections) implements BetweenShards {
+    /// @param lastKept the number of the last cut that the feed has kept
+    record CutOrder(CutStep step, long attempt, int limitMillis, List<Integer> collections, long lastKept)
+            implements BetweenShards {
         @Override
         public void write(Encoder out) {
-            out.choice(step).number(attempt).number(limitMillis).integers(collections);
+            out.choice(step)
+                    .number(attempt)
+                    .number(limitMillis)
+                    .integers(collections)
+                    .number(lastKept);
         }
 
         static CutOrder read(Decoder in) {
-            return new CutOrder(in.choice(CutStep.ALL), in.number(), in.integer(), in.integers());
+            return new CutOrder(in.choice(CutStep.ALL), in.number(), in.integer(), in.integers(), in.number());
         }
     }
 

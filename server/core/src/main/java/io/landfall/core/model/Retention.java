@@ -27,9 +27,13 @@ public record Retention(long outcomesMillis, long changesMillis, long setAtMilli
         return Math.min(keptMillis / STEPS, LONGEST_STEP_MILLIS);
     }
 
-    /// The feed names changes by their revisions, so it must be pruned well before they are.
     public long feedKeptMillis() {
-        return changesMillis == FOR_EVER ? feedMillis : Math.min(changesMillis * 3 / 4, feedMillis);
+        return Math.min(longestFeedMillis(), feedMillis);
+    }
+
+    /// The feed names changes by their revisions, so it must be pruned well before they are.
+    public long longestFeedMillis() {
+        return changesMillis == FOR_EVER ? Long.MAX_VALUE : changesMillis * 3 / 4;
     }
 
     public void write(Encoder out) {

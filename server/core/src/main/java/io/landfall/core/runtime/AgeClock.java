@@ -35,6 +35,12 @@ public final class AgeClock {
         sinceNanos = context.nanoTime();
     }
 
+    /// The time from then until now does not count.
+    public void leaveOutSince(long thenNanos) {
+        long now = context.nanoTime();
+        sinceNanos += Math.min(now - thenNanos, now - sinceNanos);
+    }
+
     public void tick(long keptMillis, long wallMillis) {
         sinceWallMillis = Math.min(sinceWallMillis, wallMillis);
 

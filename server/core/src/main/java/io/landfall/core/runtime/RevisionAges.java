@@ -39,6 +39,15 @@ public final class RevisionAges {
         return prunedThrough;
     }
 
+    /// The last revision that is pruned, or is known to be that old.
+    public long olderThan(long millis) {
+        return stamps.stream()
+                .filter(stamp -> clockMillis - stamp.millis >= millis)
+                .mapToLong(Stamp::revision)
+                .max()
+                .orElse(prunedThrough);
+    }
+
     /// Whether any time has been logged, which happens only under a retention.
     boolean hasBegun() {
         return prunedThrough > 0 || !stamps.isEmpty();

@@ -1,0 +1,9 @@
+# The feed was pruned while no cut could be taken
+
+A tester of cuts found it. A follower cannot get past the last cut, but the feed went on ageing. After an outage as long as its retention, a follower that had kept up got `OUT_OF_RANGE`.
+
+Each order of a cut now carries the number of the last one that was kept. A shard that has heard of no new one stops its feed's clock, after 3 s to a minute, by the retention.
+A shard's own report would not do as the sign, since attempts that fail are also ordered to resume.
+
+The cost: the feed grows for as long as no cut is taken. And the feed names changes, whose own retention goes on. So if changes are pruned, each stall stops the clock only for as long as they outlast the feed.
+The test is `FeedPruningTest.aFollowerOutlastsATimeWithoutCutsAndPruningThenGoesOn`.

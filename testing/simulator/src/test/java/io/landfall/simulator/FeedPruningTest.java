@@ -1,0 +1,76 @@
+package io.landfall.simulator;
+
+import static io.landfall.simulator.Scene.part;
+import static io.landfall.simulator.Scene.put;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.api.Answer;
+import io.landfall.api.Retention;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/// The feed is pruned, but not past a reader that does all it can. All times are simulated.
+class FeedPruningTest {
+    @AutoClose
+    private final Scene scene = new Scene("a", "b");
+
+    private String cursor = "";
+
+    @BeforeEach
+    void keepTheFeedBriefly() {
+        var _ = scene.cluster.host(0).nodeService().retain(Scene.parse("feed { seconds: 24 }", Retention.class));
+        scene.pass(5);
+    }
+
+    @Test
+    void aFollowerOutlastsATimeWithoutCutsAndPruningThenGoesOn() {
+        String first = scene.call("cut { follow: true }").getCut().getCursor();
+        cursor = first;
+        scene.setFaults("stalls { collection: 'b' step: COMMIT }");
+        var _ = scene.startSubmit(part("a", put("k", 1, "")) + part("b", put("k", 1, "")));
+        long transactions = 0;
+        for (int second = 0; second < 60; second++) {
+            scene.commit(part("a", put("other", second, "")));
+            scene.pass(1);
+            transactions += readOn(100);
+        }
+
+        scene.setFaults("");
+        scene.pass(10);
+        for (int page = 0; page < 5; page++) {
+            transactions += readOn(100);
+        }
+
+        assertThat(transactions).isEqualTo(61);
+        scene.pass(30);
+        assertThat(page(first, 1).getFailure().getMessage()).contains("retention");
+    }
+
+    @Test
+    void aNewReaderThatGainsOnThePresentIsNotOvertaken() {
+        scene.pass(60);
+
+        for (int reader = 0; reader < 5; reader++) {
+            cursor = "";
+            for (int page = 0; page < 5; page++) {
+                assertThat(readOn(1)).isZero();
+                scene.pass(page == 0 ? 1.9 : 0.1);
+            }
+        }
+    }
+
+    /// Gives the number of transactions on the next page.
+    private long readOn(int limit) {
+        Answer page = page(cursor, limit);
+        assertThat(page.getFailure().getMessage()).isEmpty();
+        cursor = page.getClusterChanges().getCursor();
+        return page.getClusterChanges().getEventsList().stream()
+                .filter(event -> event.hasTransaction())
+                .count();
+    }
+
+    private Answer page(String from, int limit) {
+        return scene.call("cluster_changes { limit: %d cursor: '%s' }".formatted(limit, from));
+    }
+}
