@@ -9,5 +9,5 @@ Timers that add to it then go by themselves, and the batch is halved, in case it
 
 Halving alone was rejected: each level takes a timeout, and a dead collection would get a transaction for every timer.
 
-A locked counter still delays its batch by one timeout, usually 2 s. A loss by timeout names only atomic holders, so an ordinary part that has put the counter delays the batch for its hold.
+A locked counter still delays its batch by one timeout, usually 2 s. A loss by timeout names only atomic holders, so an ordinary part that had put the counter [delayed the batch for its hold](staged-counter-delays-other-expiries.md).
 The tests are `ExpiryTest.aLockedKeyDelaysNoOtherKey` and `aLockedCounterDelaysOnlyTheKeysThatAddToIt`.

@@ -134,6 +134,21 @@ class ExpiryTest {
     }
 
     @Test
+    void soDoesACounterThatAnOrdinaryTransactionHasStaged() {
+        scene.commit(part("a", put("hold", 1, expiry(2, "a", "lane", 1)) + put("other", 1, expiry(2, "a", "free", 1))));
+        scene.setFaults("stalls { collection: 'b' step: PEND }");
+        var _ = scene.startSubmit("hold { seconds: 60 } timeout { seconds: 25 } " + part("a", put("lane", 7, ""))
+                + part("b", put("order", 1, "")));
+
+        scene.pass(6);
+
+        assertThat(scene.count("lapse")).isOne();
+        scene.setFaults("");
+        scene.pass(10);
+        assertThat(scene.keys("a")).containsExactly("free=1", "lane=8");
+    }
+
+    @Test
     void aKeyLapsesThoughStagingTakesSeconds() {
         scene.commit(part("a", put("hold", 1, expiry(40, "b", "lane", 1))));
         for (int millis = 50; millis <= 800; millis += 50) {

@@ -17,6 +17,7 @@ final class LapseBatch {
     private static final int MOST_TIMERS = 256;
     private static final Action DELETE = new Action.Put(Value.absent());
 
+    final LapseObstacles.Needs needs;
     final List<Due> timers = new ArrayList<>();
     /// Those whose keys it deletes. The others were cancelled by a later write.
     final List<Due> lapsing = new ArrayList<>();
@@ -25,7 +26,8 @@ final class LapseBatch {
     private final Map<Integer, Map<Bytes, Part.Touch>> parts = new LinkedHashMap<>();
     private int bytes;
 
-    LapseBatch(int home) {
+    LapseBatch(int home, LapseObstacles.Needs needs) {
+        this.needs = needs;
         this.home = home;
     }
 

@@ -10,7 +10,6 @@ import io.landfall.core.model.TransactionOutcome;
 import io.landfall.core.wire.Bytes;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -30,12 +29,16 @@ final class LapseObstacles {
     /// @param locked those of its counters that were lately locked
     record Needs(Set<Integer> collections, @Nullable Ticket holder, Set<Place> locked) {
         static final Needs NOTHING = new Needs(Set.of(), null, Set.of());
+
+        private Needs withOnly(Set<Place> counters) {
+            return new Needs(collections, null, counters);
+        }
     }
 
     private final int home;
     private final TimerClock clock;
     private final Map<Place, Long> lockedAtMillis = new HashMap<>();
-    private final Map<Set<Integer>, Integer> timeouts = new HashMap<>();
+    private final Map<Needs, Integer> timeouts = new HashMap<>();
 
     LapseObstacles(int home, TimerClock clock) {
         this.home = home;
@@ -58,22 +61,30 @@ final class LapseObstacles {
         return new Needs(collections, holder, locked);
     }
 
-    int timeoutMillis(List<Integer> collections) {
-        return timeouts.getOrDefault(Set.copyOf(collections), LEAST_TIMEOUT_MILLIS);
+    int timeoutMillis(Needs needs) {
+        return Math.max(
+                timeouts.getOrDefault(needs.withOnly(Set.of()), LEAST_TIMEOUT_MILLIS),
+                timeouts.getOrDefault(needs.withOnly(needs.locked), LEAST_TIMEOUT_MILLIS));
     }
 
-    /// Says whether the lapse met a lock that was not known. If it met none, the next may take twice as long as it did.
-    boolean learn(List<Integer> collections, long startMillis, TransactionOutcome outcome, @Nullable LockedKey lock) {
+    /// Says whether the lapse met a lock that was not known. Unless it did, or met an atomic one, the next with these
+    /// needs may take twice as long as it did.
+    boolean learn(Needs needs, long startMillis, TransactionOutcome outcome, @Nullable LockedKey lock) {
         long now = clock.nowMillis();
-        lockedAtMillis.values().removeIf(millis -> now - millis > LOCK_MEMORY_MILLIS);
+        if (lockedAtMillis.values().removeIf(millis -> now - millis > LOCK_MEMORY_MILLIS)) {
+            timeouts.keySet().removeIf(each -> !lockedAtMillis.keySet().containsAll(each.locked));
+        }
         if (lockedPlace(outcome, lock) instanceof Place place) {
-            return lockedAtMillis.put(place, now) == null;
+            boolean isNew = lockedAtMillis.put(place, now) == null;
+            if (isNew || lock != null) {
+                return isNew;
+            }
         }
         int nextMillis = (int) Math.min(2 * (now - startMillis), MOST_TIMEOUT_MILLIS);
         if (nextMillis > LEAST_TIMEOUT_MILLIS) {
-            timeouts.put(Set.copyOf(collections), nextMillis);
+            timeouts.put(needs.withOnly(needs.locked), nextMillis);
         } else {
-            timeouts.remove(Set.copyOf(collections));
+            timeouts.remove(needs.withOnly(needs.locked));
         }
         return false;
     }

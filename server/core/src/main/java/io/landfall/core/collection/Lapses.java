@@ -109,7 +109,7 @@ final class Lapses {
             LapseBatch batch = open.get(needs);
             if (batch == null
                     || !batch.hasRoomFor(timer, lapses, context.sizes().fullBytes())) {
-                batch = new LapseBatch(context.group());
+                batch = new LapseBatch(context.group(), needs);
                 open.put(needs, batch);
                 batches.add(batch);
             }
@@ -125,14 +125,13 @@ final class Lapses {
         long sinceMicros = 1000 * Math.max(1, context.wallMillis() - lateMillis);
         var header = new TransactionHeader(
                 new TransactionId(nextName(), 1), FINGERPRINT, sinceMicros, TransactionHeader.ATOMIC);
-        int timeoutMillis = obstacles.timeoutMillis(batch.collections());
+        int timeoutMillis = obstacles.timeoutMillis(batch.needs);
         long startMillis = clock.nowMillis();
         context.submit(
                 new ToLedger.Submit(header, batch.collections(), batch.bodies(), timeoutMillis, 2 * timeoutMillis),
                 reply -> {
                     if (!proposals.hasEnded()) {
-                        boolean metNewLock =
-                                obstacles.learn(batch.collections(), startMillis, reply.outcome(), reply.lock());
+                        boolean metNewLock = obstacles.learn(batch.needs, startMillis, reply.outcome(), reply.lock());
                         answered(batch, reply.outcome(), metNewLock, job);
                     }
                 });
@@ -146,7 +145,7 @@ final class Lapses {
         long count = submitted++;
         long origin = (long) context.group() << 38 | (proposals.term() & 0xFF_FFFFL) << 14 | (count >>> 12 & 0x3FFF);
         long millis = context.wallMillis();
-        String prefix = clock.nowMillis() < untimedUntilMillis ? "expiry-" : Timer.LAPSE_PREFIX;
+        String prefix = clock.nowMillis() < untimedUntilMillis ? Timer.ANY_LAPSE_PREFIX : Timer.LAPSE_PREFIX;
         return Bytes.of(prefix
                 + "%08x-%04x-7%03x-%04x-%012x"
                         .formatted(

@@ -14,11 +14,14 @@ import io.landfall.core.model.CallOrigin;
 import io.landfall.core.model.PartState;
 import io.landfall.core.model.Reason;
 import io.landfall.core.model.Ticket;
+import io.landfall.core.model.Timer;
 import io.landfall.core.model.TransactionHeader;
 import io.landfall.core.model.TransactionOutcome;
 import io.landfall.core.runtime.GroupContext;
+import io.landfall.core.runtime.MemoryAccount;
 import io.landfall.core.runtime.Metric;
 import io.landfall.core.runtime.OpenTransaction;
+import io.landfall.core.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -33,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 /// - An atomic transaction is committed from the moment that COMMIT may be sent, and is never called pending after it.
 /// - Silence proves nothing. The only response to it is to ask again.
 final class CoordinatedTransaction {
+    private static final Bytes LAPSE_PREFIX = Bytes.of(Timer.ANY_LAPSE_PREFIX);
+
     private enum Phase {
         /// A successor that has yet to ask.
         INHERITED,
@@ -111,7 +116,10 @@ final class CoordinatedTransaction {
         chargedBytes = heapBytes(submit, record);
         deadlineNanos = startNanos + MILLISECONDS.toNanos(submit.timeoutMillis());
         boolean anyQuiet = any(Participant::isQuiet);
-        int timeoutMillis = submit.timeoutMillis();
+        // A lapse's part gives up before its coordinator does, so that the loss names the key that was in its way.
+        boolean isLapse =
+                client == MemoryAccount.NO_CLIENT && header.id().name().startsWith(LAPSE_PREFIX);
+        int timeoutMillis = isLapse ? submit.timeoutMillis() * 3 / 4 : submit.timeoutMillis();
         retried = submit.retried();
         // A part that is alone holds nothing while it waits.
         int patienceMillis = retried && participants.size() > 1 ? transactions.patienceMillis() : timeoutMillis;

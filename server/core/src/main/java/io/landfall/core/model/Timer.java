@@ -14,8 +14,11 @@ import java.util.List;
 /// the time at 0, so that a resend has the same content. The collection's leader sets it to the deadline, by its own
 /// clock, which puts the rows in the order in which they are due.
 public record Timer(long ttlMillis, List<Add> adds) {
+    /// Begins the name of every lapse.
+    public static final String ANY_LAPSE_PREFIX = "expiry-";
+
     /// With a UUIDv7 after it, the name of a lapse whose outcome a retention covers.
-    public static final String LAPSE_PREFIX = "expiry-timed-";
+    public static final String LAPSE_PREFIX = ANY_LAPSE_PREFIX + "timed-";
 
     private static final int TIME_AT = 2;
     private static final int KEY_AT = TIME_AT + Long.BYTES;
