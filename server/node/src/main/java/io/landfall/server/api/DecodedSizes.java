@@ -36,8 +36,8 @@ final class DecodedSizes {
     /// A submit is kept as it came, and as its parts' bodies. There an add of seven bytes takes 25, with its bounds.
     private static final int HEAP_PER_SUBMIT_BYTE = 6;
 
-    /// 10,000 adds with both bounds have 60,000. Only adds on expiry can take a transaction past it.
-    static final int MOST_FIELDS = 100_000;
+    /// The legal transaction with the most has 5,000 puts with eight adds on expiry each, and 40 fields for each put.
+    static final int MOST_FIELDS = 210_000;
 
     /// A field's share of the decoded request, and of the form in which it is checked and sent on.
     private static final int FIELD_BYTES = 96;

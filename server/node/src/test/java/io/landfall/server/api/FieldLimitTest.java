@@ -1,6 +1,7 @@
 package io.landfall.server.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Collections;
@@ -8,11 +9,19 @@ import org.junit.jupiter.api.Test;
 
 class FieldLimitTest {
     @Test
-    void fewKeysWithManyAddsOnExpiryAreRefusedForTheirFields() {
-        String adds = String.join(",", Collections.nCopies(8, "{\"key\":\"c\",\"delta\":1}"));
-        String put = "{\"put\":{\"key\":\"k\",\"int\":1,\"ttl\":\"9s\",\"onExpiry\":[" + adds + "]}}";
-        String request = "{\"parts\":[{\"actions\":[" + String.join(",", Collections.nCopies(4000, put)) + "]}]}";
+    void asManyExpiringPutsAsFitATransactionMayEachHaveEightAdds() {
+        assertThat(DecodedSizes.ofJson(expiringPuts(5000))).isPositive();
+    }
 
-        assertThatThrownBy(() -> DecodedSizes.ofJson(request.getBytes(UTF_8))).hasMessageContaining("100000 fields");
+    @Test
+    void farMoreAreRefusedBeforeTheyAreDecoded() {
+        assertThatThrownBy(() -> DecodedSizes.ofJson(expiringPuts(6000))).hasMessageContaining("210000 fields");
+    }
+
+    private static byte[] expiringPuts(int count) {
+        String adds = String.join(",", Collections.nCopies(8, "{\"collection\":\"a\",\"key\":\"c\",\"delta\":1}"));
+        String put = "{\"put\":{\"key\":\"k\",\"int\":1,\"ttl\":\"9s\",\"onExpiry\":[" + adds + "]}}";
+        return ("{\"parts\":[{\"actions\":[" + String.join(",", Collections.nCopies(count, put)) + "]}]}")
+                .getBytes(UTF_8);
     }
 }
