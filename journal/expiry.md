@@ -14,7 +14,7 @@ The options below were argued, and only the chosen ones were built.
 
 A collection that has never had a timer pays one test of a byte for each key, and has no tick. That cost was not measured.
 
-Two mistakes were found by reading, and neither has a test of its own. A leader took a timer for cancelled by a write that it had only decided, and that a successor could drop; it now waits for
+Two mistakes were found by reading, and `TimerSweepTest` shows both. A leader took a timer for cancelled by a write that it had only decided, and that a successor could drop; it now waits for
 the round. And a sweep during a restore would have met timers whose keys were not loaded yet.
 
 `export` does not carry timers.
