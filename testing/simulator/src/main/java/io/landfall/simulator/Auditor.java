@@ -57,6 +57,11 @@ final class Auditor {
         }
     }
 
+    /// How far it has followed the cluster's stream.
+    String cursor() {
+        return cursor;
+    }
+
     private void soon(Runnable call) {
         world.after(world.nanosBetween(Duration.ofMillis(1), Duration.ofMillis(40)), () -> {
             if (!workload.hasStopped()) {

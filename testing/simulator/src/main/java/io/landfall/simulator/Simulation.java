@@ -81,6 +81,8 @@ public final class Simulation {
     private final Calls calls;
     private final SimulatedWorkload workload;
     private final Retainer retainer;
+    private final @Nullable Auditor auditor;
+    private final BackgroundWork background;
     private final Life life;
     private final Visitor visitor;
     private final boolean hasFormerMembers;
@@ -108,11 +110,13 @@ public final class Simulation {
         calls = new Calls(world, cluster, diary);
         workload = new SimulatedWorkload(world, plan, calls);
         workload.mixInAtomic(atomicShare(seed));
-        if (takesCuts(seed)) {
-            workload.withEachBurst(new Auditor(world, calls, workload, diary)::burst);
+        auditor = takesCuts(seed) ? new Auditor(world, calls, workload, diary) : null;
+        if (auditor != null) {
+            workload.withEachBurst(auditor::burst);
         }
         retainer = new Retainer(world, cluster, diary);
         Calls sideCalls = new Calls(world, cluster, new Diary(world, History.builder(conditions), narration));
+        background = new BackgroundWork(world, cluster, sideCalls);
         sideLoads = seed >= FIRST_WITH_SIDE_LOADS && !hasFormerMembers
                 ? SideLoad.all("", sideCalls::send, new SplittableRandom(seed), skewed ? 1 / Nemesis.SLOWEST_CLOCK : 1)
                 : List.of();
@@ -225,6 +229,12 @@ public final class Simulation {
                 .filter(rows -> sideLoads.isEmpty() || plan.collections().contains(rows.collection()))
                 .forEach(diary.history::add);
         judge();
+        if (auditor != null) {
+            background.requireStreamToCatchUp(auditor.cursor(), plan.retention());
+        }
+        if (plan.retention()) {
+            background.requirePruning(plan.collections());
+        }
     }
 
     /// Until its history would not fit in one message, as that of an old cluster does not.
