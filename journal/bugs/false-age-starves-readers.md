@@ -36,4 +36,4 @@ In simulated time an overloaded key that could serve 22 a second still committed
 ## Still open
 
 A liar that first submits a losing attempt under each name is taken for a retry. `UnusedTurnsTest.knownIssueALiarWhoseNames…` shows that, and is expected to fail.
-A leader cannot tell those turns from the second runs of slow functions, which also run out. Suspending them too would take away the long turns that slow functions need. That was not run.
+A leader cannot tell those turns from the second runs of slow functions, which also run out. Suspending them too [starved slow functions](../hot-key-attempts.md#a-liar-that-submits-losing-attempts).

@@ -16,6 +16,7 @@ import io.landfall.core.model.Value;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Encoder;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /// One call on the hot key of each of some collections. It reads, retries and gives up as the clients do.
@@ -57,12 +58,19 @@ final class HotKeyCaller {
     long endedMillis;
 
     private final Leaders leaders;
+    private final List<Bytes> keys;
     private final Bytes name;
     private final long sinceMicros;
     private int attempt = 1;
     private boolean tentative = true;
 
     HotKeyCaller(Leaders leaders, Kind kind, int number) {
+        this(leaders, kind, number, Collections.nCopies(kind.collections.size(), HOT));
+    }
+
+    /// @param keys one for each of the kind's collections
+    HotKeyCaller(Leaders leaders, Kind kind, int number, List<Bytes> keys) {
+        this.keys = keys;
         this.leaders = leaders;
         this.kind = kind;
         name = Bytes.of("b" + number);
@@ -92,7 +100,7 @@ final class HotKeyCaller {
             readNext(revisions);
             return;
         }
-        var read = new ToCollection.Read(List.of(HOT), tentative);
+        var read = new ToCollection.Read(List.of(keys.get(revisions.size())), tentative);
         boolean checks = kind.use == Use.CHECK;
         int patienceMillis = (int) Math.clamp(leftMillis() / 2, 0, PATIENCE_MILLIS);
         var turn = new ToCollection.TakeTurn(read, name, since(), false, patienceMillis, checks);
@@ -117,7 +125,7 @@ final class HotKeyCaller {
         List<byte[]> bodies = new ArrayList<>();
         for (long revision : revisions) {
             Encoder body = new Encoder();
-            new Part(Part.UNCHECKED, List.of(new Part.Touch(HOT, revision, action))).write(body);
+            new Part(Part.UNCHECKED, List.of(new Part.Touch(keys.get(bodies.size()), revision, action))).write(body);
             bodies.add(body.toArray());
         }
         TransactionHeader header = new TransactionHeader(new TransactionId(name, attempt), 1, since(), 10_000);
