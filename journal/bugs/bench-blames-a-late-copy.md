@@ -31,7 +31,7 @@ Each change was read for a wrong answer that the old judge caught and the new on
 answers withheld for 11 s and all nodes frozen for 11 s. Each had about 1,700 starved copies, 2,400 repeats and 800 refusals, and nothing wrong or unchecked.
 Those traces are a weak attack: the old judge passed the first of them too.
 
-**Left,** by reading alone:
+**Left,** by reading alone, and [mended later](bench-skips-the-checks-of-twins.md):
 
 - If the copy that landed was pending and had a twin, nobody's checks are judged. That was so before. It would take a claim that one of several readings held.
 - A pending copy may have given up on a staged value that was then lost, while its twin declined for another `rmw`. That would be a false alarm, and hides nothing.

@@ -3,6 +3,7 @@ package io.landfall.bench.verify;
 import static io.landfall.bench.traffic.Values.hash;
 import static java.util.Objects.requireNonNull;
 
+import io.landfall.api.Entry;
 import io.landfall.api.PartOutcome;
 import io.landfall.api.ReadResponse;
 import io.landfall.api.Reason;
@@ -20,7 +21,6 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +41,7 @@ final class Answers implements Witness {
     private final Names numberedLandings = new Names();
     private final Names refusals = new Names();
     private final Queue<Unsettled> unsettled = new ConcurrentLinkedQueue<>();
-    private final Queue<BooleanSupplier> deferred = new ConcurrentLinkedQueue<>();
+    private final Queue<Runnable> deferred = new ConcurrentLinkedQueue<>();
     private volatile boolean ranBefore;
 
     Answers(Map<String, Claims> claims, Problems problems, Problems unchecked, boolean idsMayRepeat) {
@@ -64,10 +64,10 @@ final class Answers implements Witness {
         return taken;
     }
 
-    /// Judges the refusals that were left to a twin, if that has not been refused after all.
+    /// Judges the refusals and checks that were left to a twin, if that has not answered for them after all.
     void judgeDeferred() {
-        while (deferred.poll() instanceof BooleanSupplier judge) {
-            var _ = judge.getAsBoolean();
+        while (deferred.poll() instanceof Runnable judge) {
+            judge.run();
         }
     }
 
@@ -119,6 +119,13 @@ final class Answers implements Witness {
         return requireNonNull(claims.get(collection));
     }
 
+    /// Whether a copy's own attempt is the one that landed.
+    private enum Authorship {
+        UNKNOWN,
+        OWN,
+        ANOTHERS
+    }
+
     private final class Watched implements Watch {
         private final Flight flight;
         private final List<Part> parts;
@@ -126,9 +133,10 @@ final class Answers implements Witness {
         /// of its twins. For a part with checks alone, it is when the last attempt was submitted.
         private final long[] known;
         /// This copy and all that overlapped with it or with each other. Empty while it has no twin.
-        private volatile Collection<Flight> copies = List.of();
+        private volatile Collection<Watched> copies = List.of();
 
         private volatile boolean wasPending;
+        private volatile Authorship authorship = Authorship.UNKNOWN;
 
         Watched(Booking booking) {
             parts = booking.parts();
@@ -145,15 +153,19 @@ final class Answers implements Witness {
             Watched twin = new Watched(flight.booking());
             System.arraycopy(known, 0, twin.known, 0, known.length);
             if (!hasTwin()) {
-                copies = new ConcurrentLinkedQueue<>(List.of(flight));
+                copies = new ConcurrentLinkedQueue<>(List.of(this));
             }
-            copies.add(twin.flight);
+            copies.add(twin);
             twin.copies = copies;
             return twin;
         }
 
         private boolean hasTwin() {
             return !copies.isEmpty();
+        }
+
+        private Stream<Watched> allCopies() {
+            return hasTwin() ? copies.stream() : Stream.of(this);
         }
 
         private void beforeSubmit() {
@@ -233,6 +245,9 @@ final class Answers implements Witness {
                     outcome instanceof Outcome.Committed ? landed == parts.size() : landed > 0 && landed < parts.size();
             require(fits, outcome, "does not agree with the states of its parts");
             claimChecks(outcome);
+            if (authorship != Authorship.OWN && hasChecks()) {
+                deferred.add(() -> claimChecksOfAnyCopy(outcome));
+            }
             return false;
         }
 
@@ -249,24 +264,66 @@ final class Answers implements Witness {
         /// Of two copies of a booking, only the one whose attempt landed knows what was checked. An outcome that was
         /// resolved afterwards does not say which that is.
         private void claimChecks(Outcome outcome) {
-            if (outcome.replay() || (hasTwin() && wasPending)) {
-                return;
-            }
-            for (Reading check : flight.checks()) {
-                int index = indexOf(check.collection());
-                for (PartOutcome reported : outcome.parts()) {
-                    if (reported.getState() != PartOutcome.State.LANDED
-                            || !reported.getCollection().equals(check.collection())) {
-                        continue;
-                    }
-                    if (parts.get(index).actions() == 0) {
-                        claimsOn(check.collection()).sawSince(known[index], check.entry());
-                    } else {
-                        claimsOn(check.collection())
-                                .checked(hash(outcome.id()), revisionOf(outcome, reported), check.entry());
-                    }
+            if (outcome.replay()) {
+                authorship = Authorship.ANOTHERS;
+            } else if (!(hasTwin() && wasPending)) {
+                authorship = Authorship.OWN;
+                for (Reading check : flight.checks()) {
+                    claimCheck(outcome, check.collection(), known[indexOf(check.collection())], List.of(check.entry()));
                 }
             }
+        }
+
+        /// Call once every copy has its answer. Unless one knows that it landed, the checks of one of them held.
+        private void claimChecksOfAnyCopy(Outcome outcome) {
+            if (allCopies().anyMatch(copy -> copy.authorship == Authorship.OWN)) {
+                return;
+            }
+            List<List<Reading>> submitted = allCopies()
+                    .filter(copy -> copy.authorship == Authorship.UNKNOWN)
+                    .map(copy -> copy.flight.checks())
+                    .filter(checks -> !checks.isEmpty())
+                    .toList();
+            TwinChecks possible = new TwinChecks(submitted).possible(collection -> landedAt(outcome, collection));
+            if (!submitted.isEmpty() && possible.copies().isEmpty()) {
+                problems.add(outcome.id() + " landed where the checks of none of its copies can have held");
+            } else if (submitted.isEmpty() || !possible.canBeJudged()) {
+                unchecked.add(outcome.id() + " landed, and nothing shows on which copy's checks");
+            } else {
+                List<Reading> checks = submitted.getFirst();
+                for (int nth = 0; nth < checks.size(); nth++) {
+                    String collection = checks.get(nth).collection();
+                    long since = allCopies()
+                            .mapToLong(copy -> copy.known[indexOf(collection)])
+                            .min()
+                            .orElseThrow();
+                    claimCheck(outcome, collection, since, possible.entries(nth));
+                }
+            }
+        }
+
+        /// Not positive if the part has no known place among its collection's changes.
+        private long landedAt(Outcome outcome, String collection) {
+            PartOutcome reported = landedPart(outcome, collection);
+            return reported == null || parts.get(indexOf(collection)).actions() == 0
+                    ? 0
+                    : revisionOf(outcome, reported);
+        }
+
+        private void claimCheck(Outcome outcome, String collection, long since, List<Entry> oneOf) {
+            PartOutcome reported = landedPart(outcome, collection);
+            if (reported == null) {
+                return;
+            }
+            if (parts.get(indexOf(collection)).actions() == 0) {
+                claimsOn(collection).sawSince(since, oneOf);
+            } else {
+                claimsOn(collection).checked(hash(outcome.id()), revisionOf(outcome, reported), oneOf);
+            }
+        }
+
+        private boolean hasChecks() {
+            return parts.stream().flatMap(part -> part.ops().stream()).anyMatch(op -> op.kind() == Op.Kind.CHECK);
         }
 
         private boolean partLanded(Outcome outcome, long idHash, PartOutcome reported, int index) {
@@ -320,9 +377,20 @@ final class Answers implements Witness {
             if (repeated || ranBefore) {
                 return repeated;
             }
-            Reading gaveUpOn = gaveUpOn(loss);
-            boolean explained = gaveUpOn != null
-                    && refused(gaveUpOn.collection(), gaveUpOn.op().key(), null);
+            List<Reading> reasons = gaveUpOn(loss);
+            if (reasons.stream()
+                            .map(each -> List.of(each.collection(), each.op().key()))
+                            .distinct()
+                            .count()
+                    > 1) {
+                unchecked.add(loss.id() + " was declined, and nothing shows for which copy's reason");
+                return false;
+            }
+            boolean explained = !reasons.isEmpty()
+                    && refused(
+                            reasons.getFirst().collection(),
+                            reasons.getFirst().op().key(),
+                            null);
             for (PartOutcome part : loss.parts()) {
                 explained |= part.getReason() == loss.reason()
                         && refused(part.getCollection(), part.getKey(), loss.reason());
@@ -336,17 +404,24 @@ final class Answers implements Witness {
             return false;
         }
 
-        /// Unless this copy is known to have declined the name, a twin may have, and only that has read why.
-        private @Nullable Reading gaveUpOn(Outcome.Lost loss) {
-            Reading own = flight.gaveUpOn();
-            if (own != null || !loss.gaveUp() || !(wasPending || loss.replay())) {
-                return own;
+        /// The readings of which one must explain a decline. Unless this copy is known to have declined, a twin may
+        /// have. A committed value is reason enough, whoever read it. A staged one may have been lost since.
+        private List<Reading> gaveUpOn(Outcome.Lost loss) {
+            if (!wasPending && !loss.replay()) {
+                return Stream.ofNullable(flight.gaveUpOn()).toList();
             }
-            return copies.stream()
-                    .map(Flight::gaveUpOn)
+            if (!loss.gaveUp()) {
+                return List.of();
+            }
+            List<Reading> all = allCopies()
+                    .map(copy -> copy.flight.gaveUpOn())
                     .filter(Objects::nonNull)
+                    .toList();
+            return all.stream()
+                    .filter(each -> !each.entry().getProvisional())
                     .findFirst()
-                    .orElse(null);
+                    .map(List::of)
+                    .orElse(all);
         }
 
         /// Claims that the operation on this key was impossible. Returns false if it has none that this reason fits.
@@ -370,6 +445,16 @@ final class Answers implements Witness {
             }
             return -1;
         }
+    }
+
+    private static @Nullable PartOutcome landedPart(Outcome outcome, String collection) {
+        for (PartOutcome part : outcome.parts()) {
+            if (part.getState() == PartOutcome.State.LANDED
+                    && part.getCollection().equals(collection)) {
+                return part;
+            }
+        }
+        return null;
     }
 
     private static long revisionOf(Outcome outcome, PartOutcome part) {

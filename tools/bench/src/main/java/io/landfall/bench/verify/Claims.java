@@ -31,6 +31,9 @@ final class Claims {
 
     private static final long INSERT = -2;
 
+    /// Is added to a kind's ordinal if the next condition may hold instead.
+    private static final int OR_NEXT = 0x80;
+
     private static final long END = -1;
     private static final int CONDITION_LONGS = 4;
     private static final List<Kind> KINDS = List.of(Kind.values());
@@ -84,15 +87,19 @@ final class Claims {
         }
     }
 
-    /// The key held this entry just before the transaction's part landed.
-    void checked(long transactionHash, long revision, Entry entry) {
-        state(
-                transactionHash,
-                revision,
-                kindOf(entry).ordinal(),
-                hash(entry.getKey()),
-                Stored.of(entry).digest(),
-                0);
+    /// The key held one of these entries just before the transaction's part landed.
+    synchronized void checked(long transactionHash, long revision, List<Entry> entries) {
+        for (Iterator<Entry> each = entries.iterator(); each.hasNext(); ) {
+            Entry entry = each.next();
+            int what = kindOf(entry).ordinal() | (each.hasNext() ? OR_NEXT : 0);
+            state(
+                    transactionHash,
+                    revision,
+                    what,
+                    hash(entry.getKey()),
+                    Stored.of(entry).digest(),
+                    0);
+        }
     }
 
     /// Bounds hold after the part, and any other condition before it.
@@ -104,8 +111,7 @@ final class Claims {
         } else if (what == INSERT) {
             totals.inserted(keyHash, (int) low, Stored.writer(revision, transactionHash));
         } else {
-            Kind kind = KINDS.get((int) what);
-            require(kind == Kind.WITHIN ? revision : revision - 1, kind, keyHash, low, high);
+            require(what == Kind.WITHIN.ordinal() ? revision : revision - 1, what, keyHash, low, high);
         }
     }
 
@@ -147,7 +153,12 @@ final class Claims {
 
     /// The key held this entry when the collection was at this revision.
     void saw(long revision, Entry entry) {
-        require(revision, kindOf(entry), hash(entry.getKey()), Stored.of(entry).digest(), 0);
+        require(
+                revision,
+                kindOf(entry).ordinal(),
+                hash(entry.getKey()),
+                Stored.of(entry).digest(),
+                0);
     }
 
     private Kind kindOf(Entry entry) {
@@ -155,9 +166,13 @@ final class Claims {
         return entry.getProvisional() ? Kind.COMMITTED_SINCE : kind;
     }
 
-    /// The key held this entry at some revision from this one on.
-    void sawSince(long since, Entry entry) {
-        require(since, Kind.EVER_HELD, hash(entry.getKey()), Stored.of(entry).digest(), 0);
+    /// The key held one of these entries at some revision from this one on.
+    synchronized void sawSince(long since, List<Entry> entries) {
+        for (Iterator<Entry> each = entries.iterator(); each.hasNext(); ) {
+            Entry entry = each.next();
+            int what = Kind.EVER_HELD.ordinal() | (each.hasNext() ? OR_NEXT : 0);
+            require(since, what, hash(entry.getKey()), Stored.of(entry).digest(), 0);
+        }
     }
 
     synchronized void mayHold(String name) {
@@ -185,11 +200,11 @@ final class Claims {
     /// The operation was impossible at some revision from this one on.
     void refused(long since, Op op) {
         Kind kind = op.kind() == Op.Kind.INSERT ? Kind.EVER_PRESENT : Kind.EVER_OUTSIDE;
-        require(since, kind, op.keyHash(), op.leastBefore(), op.greatestBefore());
+        require(since, kind.ordinal(), op.keyHash(), op.leastBefore(), op.greatestBefore());
     }
 
-    private synchronized void require(long revision, Kind kind, long keyHash, long low, long high) {
-        conditions.add((revision << 8) | kind.ordinal());
+    private synchronized void require(long revision, long what, long keyHash, long low, long high) {
+        conditions.add((revision << 8) | what);
         conditions.add(keyHash);
         conditions.add(low);
         conditions.add(high);
@@ -250,7 +265,15 @@ final class Claims {
             return ((long) Math.clamp(revision - start, 0, Integer.MAX_VALUE) << 32) | nth;
         });
         Arrays.sort(order);
-        return Arrays.stream(order).mapToObj(sorted -> condition((int) sorted)).iterator();
+        return Arrays.stream(order)
+                .mapToInt(sorted -> (int) sorted)
+                .filter(nth -> nth == 0 || !hasAlternative(nth - 1))
+                .mapToObj(this::condition)
+                .iterator();
+    }
+
+    private synchronized boolean hasAlternative(int nth) {
+        return (conditions.get((long) nth * CONDITION_LONGS) & OR_NEXT) != 0;
     }
 
     private synchronized Condition condition(int nth) {
@@ -258,9 +281,10 @@ final class Claims {
         long head = conditions.get(at);
         return new Condition(
                 head >> 8,
-                KINDS.get((int) (head & 0xff)),
+                KINDS.get((int) (head & (OR_NEXT - 1))),
                 conditions.get(at + 1),
                 conditions.get(at + 2),
-                conditions.get(at + 3));
+                conditions.get(at + 3),
+                hasAlternative(nth) ? condition(nth + 1) : null);
     }
 }

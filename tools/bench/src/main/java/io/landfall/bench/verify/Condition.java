@@ -1,9 +1,18 @@
 package io.landfall.bench.verify;
 
+import org.jspecify.annotations.Nullable;
+
 /// Something that an answer implied about one key, just after the change with this revision.
 ///
 /// @param key the key's hash
-record Condition(long revision, Kind kind, long key, long low, long high) {
+/// @param alternative one on the same key and revision that may hold instead
+record Condition(
+        long revision,
+        Kind kind,
+        long key,
+        long low,
+        long high,
+        @Nullable Condition alternative) {
     enum Kind {
         WITHIN("an add was committed although it passed its bounds"),
         ABSENT("a key that existed was read as absent, or inserted"),
@@ -30,6 +39,9 @@ record Condition(long revision, Kind kind, long key, long low, long high) {
     }
 
     boolean holds(Stored stored) {
+        if (alternative != null && alternative.holds(stored)) {
+            return true;
+        }
         return switch (kind) {
             case WITHIN -> isWithin(stored);
             case ABSENT -> !stored.exists();

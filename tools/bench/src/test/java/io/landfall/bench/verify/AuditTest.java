@@ -2,7 +2,6 @@ package io.landfall.bench.verify;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.landfall.api.Change;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -226,20 +226,117 @@ class AuditTest {
         assertCaught("something else than the key held");
     }
 
-    /// See "`bench` can skip a check" among the known issues. But for the twin, this is
-    /// [#catchesAStaleCheckOfABookingThatWasPending].
-    @Test
-    void knownIssueAStaleCheckOfAPendingCopyWithATwinIsMissed() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void catchesAStaleCheckOfAPendingCopyWithATwin(boolean twinIsPending) {
         var lander = read(answers.watch(CHECKS_STOCK));
         var twin = read(answers.watch(CHECKS_STOCK));
         refill(12);
         store("b", order("b", "order/b"));
+        var _ = twinIsPending ? resolved(twin, committed("b", 13)) : twin.answered(replayed(committed("b", 13)));
         resolved(lander, committed("b", 13));
-        resolved(twin, committed("b", 13));
+        assertCaught("something else than the key held");
+    }
 
-        List<String> found = check();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ofPendingTwinsOneReadingMustHaveHeld(boolean isAtomic) {
+        var early = read(answers.watch(CHECKS_STOCK));
+        refill(12);
+        var lander = read(answers.watch(CHECKS_STOCK));
+        store("b", order("b", "order/b"));
+        store("c", stock(8));
+        answer(committed("c", 14), take(1));
+        var late = read(answers.watch(CHECKS_STOCK));
+        var outcome = Outcome.of(committed("b", isAtomic ? 0 : 13).answer().toBuilder()
+                .setWithoutRevisions(isAtomic)
+                .build());
 
-        assertThatThrownBy(() -> assertThat(found).isNotEmpty()).isInstanceOf(AssertionError.class);
+        List.of(early, lander, late).forEach(copy -> resolved(copy, outcome));
+        answers.judgeDeferred();
+        claims.number(_ -> 13, false, unchecked);
+
+        assertThat(check()).isEmpty();
+        assertThat(unchecked.count()).isZero();
+    }
+
+    @Test
+    void anAbsenceHasNoRevisionAndMayBeTheNewerReading() {
+        var booking = booking("b", Op.check("old"), Op.insert("order/b", 20));
+        var early = read(answers.watch(booking), "old");
+        store("c", Write.newBuilder().setKey("old").setDeleted(true).build());
+        keys.remove("old");
+        answer(committed("c", 12), Op.delete("old"));
+        var lander = read(answers.watch(booking), "old");
+        store("b", order("b", "order/b"));
+
+        List.of(early, lander).forEach(copy -> resolved(copy, committed("b", 13)));
+
+        assertThat(check()).isEmpty();
+        assertThat(unchecked.count()).isZero();
+    }
+
+    @Test
+    void catchesTwinsOfWhichEachHasAnotherStaleCheck() {
+        var booking = booking("b", Op.check("stock"), Op.check("old"), Op.insert("order/b", 20));
+        var early = read(answers.watch(booking), "stock", "old");
+        refill(12);
+        store("b", order("b", "order/b"));
+        store("c", order("c", "old"));
+        answer(committed("c", 14), Op.put("old", 20));
+        var late = read(answers.watch(booking), "stock", "old");
+
+        List.of(early, late).forEach(copy -> resolved(copy, committed("b", 13)));
+
+        assertCaught("the checks of none of its copies");
+    }
+
+    @Test
+    void atomicTwinsThatDifferInTwoChecksAreUnchecked() {
+        var booking = booking("b", Op.check("stock"), Op.check("order/b"), Op.insert("order/b", 20));
+        var early = read(answers.watch(booking), "stock", "order/b");
+        refill(12);
+        store("b", order("b", "order/b"));
+        var late = read(answers.watch(booking), "stock", "order/b");
+        var atomic = Outcome.of(
+                committed("b", 0).answer().toBuilder().setWithoutRevisions(true).build());
+
+        List.of(early, late).forEach(copy -> resolved(copy, atomic));
+        answers.judgeDeferred();
+
+        assertThat(unchecked.examples()).singleElement().asString().contains("which copy's checks");
+    }
+
+    @Test
+    void theChecksOfALandingThatNoCopySentAreUnchecked() {
+        store("b", order("b", "order/b"));
+        answers.watch(CHECKS_STOCK).answered(replayed(committed("b", 12)));
+
+        assertThat(check()).isEmpty();
+        assertThat(unchecked.examples()).singleElement().asString().contains("which copy's checks");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStagedValueThatACopyGaveUpOnIsNotHeldAgainstItsTwinsDecline(boolean bothAreStaged) {
+        Op possible = Op.take(Op.Kind.RMW, "stock", 1);
+        Op impossible = Op.take(Op.Kind.RMW, "none", 1);
+        var misled = answers.watch(booking("b", possible, impossible));
+        var decliner = answers.watch(booking("b", possible, impossible));
+        var empty = Entry.newBuilder().setInt(0);
+        misled.flight()
+                .gaveUp(new Flight.Reading(
+                        "c", possible, empty.setProvisional(true).build()));
+        decliner.flight()
+                .gaveUp(new Flight.Reading(
+                        "c", impossible, empty.setProvisional(bothAreStaged).build()));
+        var declined =
+                Outcome.of(outcome("b", Kind.LOST).setReason(Reason.DECLINED).build());
+
+        List.of(misled, decliner).forEach(copy -> resolved(copy, declined));
+
+        assertThat(check()).isEmpty();
+        assertThat(unchecked.count()).isEqualTo(bothAreStaged ? 1 : 0);
     }
 
     @Test
@@ -364,9 +461,9 @@ class AuditTest {
     void aCheckAloneMustHaveHeldAfterItsSubmit() {
         Entry replaced =
                 Entry.newBuilder().setKey("stock").setRevision(4).setInt(3).build();
-        claims.sawSince(10, replaced);
-        keys.values().forEach(entry -> claims.sawSince(10, entry));
-        claims.sawSince(11, replaced);
+        claims.sawSince(10, List.of(replaced));
+        keys.values().forEach(entry -> claims.sawSince(10, List.of(entry)));
+        claims.sawSince(11, List.of(replaced));
         assertThat(check()).singleElement().asString().contains("at revision 11, a check passed");
     }
 
@@ -454,6 +551,7 @@ class AuditTest {
     }
 
     private List<String> check() {
+        answers.judgeDeferred();
         Replay replay = new Replay(claims, before, problems);
         changes.forEach(replay::follow);
         replay.changesEnded();
@@ -474,8 +572,23 @@ class AuditTest {
 
     /// As if the copy had run, and read the stock as it is now.
     private Witness.Watch read(Witness.Watch copy) {
-        copy.flight().checked(List.of(new Flight.Reading("c", Op.check("stock"), requireNonNull(keys.get("stock")))));
+        return read(copy, "stock");
+    }
+
+    private Witness.Watch read(Witness.Watch copy, String... checked) {
+        copy.flight()
+                .checked(Stream.of(checked)
+                        .map(key -> new Flight.Reading(
+                                "c",
+                                Op.check(key),
+                                keys.getOrDefault(
+                                        key, Entry.newBuilder().setKey(key).build())))
+                        .toList());
         return copy;
+    }
+
+    private static Outcome replayed(Outcome outcome) {
+        return Outcome.of(outcome.answer().toBuilder().setReplay(true).build());
     }
 
     private static boolean resolved(Witness.Watch copy, Outcome afterTheRun) {
