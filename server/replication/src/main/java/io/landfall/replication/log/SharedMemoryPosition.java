@@ -18,8 +18,12 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.LongSupplier;
@@ -35,6 +39,7 @@ public final class SharedMemoryPosition implements DurablePosition {
     private static final Logger LOG = LoggerFactory.getLogger(SharedMemoryPosition.class);
     private static final Path FOLDER = Path.of("/dev/shm");
     private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
+    private static final String ANY_SUFFIX = "{,.*}";
 
     // Indexes of 8-byte words. The selector holds the index of a slot, or 0.
     private static final int BOOT = 0;
@@ -56,11 +61,40 @@ public final class SharedMemoryPosition implements DurablePosition {
     static DurablePosition open(String cluster, int node, LongSupplier user) {
         Path path = FOLDER.resolve(prefix(cluster) + node);
         try {
-            return new SharedMemoryPosition(path, user.getAsLong());
+            return new SharedMemoryPosition(ownNote(path, user.getAsLong()), user.getAsLong());
         } catch (IOException | RuntimeException e) {
             LOG.warn("Cannot use {} ({}). After each restart this node must be confirmed by its peers.", path, e + "");
 
             return new InMemory();
+        }
+    }
+
+    /// Anyone may take the usual name first. The note then gets a suffix that nobody can guess, and is found again by
+    /// its owner. A node has one note at most, since an older one would vouch for an old copy of its disk.
+    private static Path ownNote(Path usual, long user) throws IOException {
+        List<Path> own = new ArrayList<>();
+        try (DirectoryStream<Path> notes = Files.newDirectoryStream(FOLDER, usual.getFileName() + ANY_SUFFIX)) {
+            for (Path note : notes) {
+                if (isFileOf(user, note)) {
+                    own.add(note);
+                }
+            }
+        }
+        if (own.size() == 1) {
+            return own.getFirst();
+        }
+        for (Path note : own) {
+            Files.deleteIfExists(note);
+        }
+        return Files.notExists(usual, NOFOLLOW_LINKS) ? usual : Path.of(usual + "." + UUID.randomUUID());
+    }
+
+    private static boolean isFileOf(long user, Path path) throws IOException {
+        try {
+            return Files.readAttributes(path, "unix:uid,isRegularFile", NOFOLLOW_LINKS)
+                    .equals(Map.of("uid", (int) user, "isRegularFile", true));
+        } catch (NoSuchFileException _) {
+            return false;
         }
     }
 
@@ -70,7 +104,7 @@ public final class SharedMemoryPosition implements DurablePosition {
     }
 
     public static void delete(String cluster, int node) {
-        deleteMatching(prefix(cluster) + node);
+        deleteMatching(prefix(cluster) + node + ANY_SUFFIX);
     }
 
     private static void deleteMatching(String glob) {
@@ -96,7 +130,7 @@ public final class SharedMemoryPosition implements DurablePosition {
         file = FileChannel.open(path, Set.of(CREATE, READ, WRITE, NOFOLLOW_LINKS), ownerOnly);
         try {
             // Anyone may make a file here. Its owner could forge the note, or end this process by emptying it.
-            if (Integer.toUnsignedLong((int) Files.getAttribute(path, "unix:uid", NOFOLLOW_LINKS)) != user) {
+            if (!isFileOf(user, path)) {
                 throw new IOException("it belongs to another user");
             }
             if (file.tryLock() == null) {

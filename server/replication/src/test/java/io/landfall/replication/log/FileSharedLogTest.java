@@ -27,6 +27,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -230,6 +231,44 @@ class FileSharedLogTest {
 
         assertThat(ours.read()).isNull();
         assertThat(ours).isInstanceOf(DurablePosition.InMemory.class);
+    }
+
+    /// A test cannot make a file as another user, so a link takes the name.
+    @Test
+    void aNoteWhoseNameIsTakenOutlivesItsProcessAllTheSame() throws IOException {
+        assumeTrue(Files.isWritable(Path.of("/dev/shm")));
+        Path taken = Files.createSymbolicLink(Path.of("/dev/shm/landfall-" + cluster + "@1"), Path.of("nowhere"));
+        var mark = new DurablePosition.Mark(1, 2, 3, 4);
+
+        assertThat(replaceNote(1, mark)).isNull();
+        assertThat(replaceNote(10, mark)).isNull();
+        assertThat(replaceNote(1, mark)).isEqualTo(mark);
+        Files.delete(taken);
+        assertThat(replaceNote(1, mark)).isEqualTo(mark);
+        SharedMemoryPosition.delete(cluster, 1);
+        assertThat(replaceNote(1, mark)).isNull();
+        assertThat(replaceNote(10, mark)).isEqualTo(mark);
+    }
+
+    /// The older would vouch for an old copy of the disk.
+    @Test
+    void ofTwoNotesNeitherIsBelieved() throws IOException {
+        assumeTrue(Files.isWritable(Path.of("/dev/shm")));
+        var mark = new DurablePosition.Mark(1, 2, 3, 4);
+        replaceNote(1, mark);
+        Path usual = Path.of("/dev/shm/landfall-" + cluster + "@1");
+        Files.copy(usual, Path.of(usual + ".other"));
+
+        assertThat(replaceNote(1, mark)).isNull();
+        assertThat(replaceNote(1, mark)).isEqualTo(mark);
+    }
+
+    private DurablePosition.@Nullable Mark replaceNote(int node, DurablePosition.Mark mark) {
+        DurablePosition note = SharedMemoryPosition.open(cluster, node);
+        DurablePosition.Mark found = note.read();
+        note.write(mark);
+        note.close();
+        return found;
     }
 
     @Test
