@@ -6,7 +6,7 @@
 
 **Fix.** Both read it for each connection, and keep the last one if it cannot be read. The follower also says when a certificate is why it is still trying.
 
-**What is left.** The Node.js client takes its CA as bytes, and must be restarted.
+**What was left.** [The Node.js client](node-reads-its-ca-once.md).
 
 **Cost.** One small file is read for each connection.
 

@@ -33,7 +33,8 @@ export class Connection {
   /** How many of the socket's bytes were seen at the last look, or are due to the tries and answers since then. */
   #explained = 0;
 
-  constructor(address: string, credentials: ChannelCredentials) {
+  /** @param credentials is asked each time that it connects */
+  constructor(address: string, credentials: () => ChannelCredentials) {
     const watched = new Watched(credentials, (socket) => ([this.#socket, this.#explained] = [socket, 0]));
     this.client = new Client(address, watched, CHANNEL_OPTIONS);
   }
@@ -82,15 +83,18 @@ export class Connection {
 
 /** gRPC shows only whole messages. Its credentials are the one place where it hands out the socket. */
 class Watched extends ChannelCredentials {
+  readonly #isSecure: boolean;
+
   constructor(
-    private readonly inner: ChannelCredentials,
+    private readonly current: () => ChannelCredentials,
     private readonly onSocket: (socket: Socket) => void,
   ) {
     super();
+    this.#isSecure = current()._isSecure();
   }
 
   override _isSecure(): boolean {
-    return this.inner._isSecure();
+    return this.#isSecure;
   }
 
   override _equals(other: ChannelCredentials): boolean {
@@ -98,10 +102,15 @@ class Watched extends ChannelCredentials {
   }
 
   override _createSecureConnector(...args: Parameters<ChannelCredentials["_createSecureConnector"]>) {
-    const connector = this.inner._createSecureConnector(...args);
-    keepAddressOutOfServerName((connector as { connectionOptions?: ConnectionOptions }).connectionOptions ?? {});
-    const connect = connector.connect.bind(connector);
-    connector.connect = (socket) => connect(socket).then((secured) => (this.onSocket(socket), secured));
+    const connector = this.current()._createSecureConnector(...args);
+    // gRPC keeps one connector for all its reconnections, and the authority may change between them.
+    connector.connect = async (socket) => {
+      const fresh = this.current()._createSecureConnector(...args);
+      keepAddressOutOfServerName((fresh as { connectionOptions?: ConnectionOptions }).connectionOptions ?? {});
+      const secured = await fresh.connect(socket);
+      this.onSocket(socket);
+      return secured;
+    };
     return connector;
   }
 }

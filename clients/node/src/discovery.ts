@@ -15,7 +15,7 @@ const KEPT = 4;
 const PINGS = 3;
 
 export interface Host {
-  channel: ChannelCredentials;
+  channel: () => ChannelCredentials;
   headers(founding: string | undefined): Promise<Metadata>;
   /** These have answered, nearest first. They replace all that were found before. */
   found(addresses: string[], founding: string): void;

@@ -2,7 +2,7 @@
 // grant `read`, and D/stranger must be another authority.
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
+import { readFileSync, rmSync, writeFileSync } from "node:fs";
 import { type AddressInfo, connect as dial, createServer } from "node:net";
 import { test, type TestContext } from "node:test";
 import tls from "node:tls";
@@ -62,6 +62,19 @@ test("credentials come from the environment by default", async (t) => {
   delete process.env.LANDFALL_TOKEN_FILE;
 
   await assert.doesNotReject(landfall.listCollections());
+});
+
+test("each connection trusts the last CA file that could be read", async (t) => {
+  const caFile = (process.env.LANDFALL_CA = `${dir}/changing-ca.crt`);
+  writeFileSync(caFile, file("stranger/ca.crt"));
+  const renewed = connect(t, { token });
+  writeFileSync(caFile, ca);
+  const bereft = connect(t, { token });
+  delete process.env.LANDFALL_CA;
+
+  await assert.doesNotReject(renewed.listCollections());
+  rmSync(caFile);
+  await assert.doesNotReject(bereft.listCollections());
 });
 
 const wrong: Record<string, Options> = {
