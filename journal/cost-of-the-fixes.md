@@ -11,6 +11,15 @@ Five nodes and the benchmark ran on 32 cores (AMD EPYC), alternately, with `tool
 
 No cost shows. Nor is this a gain: steal fell from run to run, and the old build always went first. At like steal, the p99 was 37 against 38 and 31.
 
+A second batch added a `stat` to each fsync of the log, a name's final loss, and the suspension of unused turns. It was timed in the same way:
+
+| Build | p50, ms | p99, ms | Steal, cores | Nodes' CPU for a booking, ms |
+| --- | --- | --- | --- | --- |
+| `25a6fc9a` | 23, 25, 18 | 49, 43, 30 | 1.1, 1.7, 0.01 | 0.45, 0.43, 0.38 |
+| With both batches | 28, 22, 19 | 52, 35, 30 | 2.9, 0.5, 0.03 | 0.42, 0.43, 0.40 |
+
+The pair with no steal has the same p99, and 4% more CPU, which is within the spread of either build. The later fixes of locks, detours and expiry were not in that build, and this traffic has no losses, declines or snapshots.
+
 The fixes of backup, restore, export and import were not timed.
 
 **Under a retention.** One run of 320 s at that rate, with `RETENTION="--changes 5s"`, had no wrong answer. But `bench` cannot check the order of pruned changes, so it left 18.9 million checks undone and exited with 1. The run's logs were not examined for restarts.

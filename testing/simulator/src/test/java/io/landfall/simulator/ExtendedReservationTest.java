@@ -15,7 +15,7 @@ class ExtendedReservationTest {
     private static final String ADD = "on_expiry { collection: 'a' key: 'lane' delta: 2 }";
 
     @AutoClose
-    private final Scene scene = new Scene("a");
+    private final Scene scene = new Scene("a", "b");
 
     @BeforeEach
     void reserve() {
@@ -37,6 +37,14 @@ class ExtendedReservationTest {
         scene.pass(20);
 
         assertThat(scene.keys("a")).containsExactly("lane=10");
+    }
+
+    /// An import sends this for a reservation that an earlier release has let lose its add.
+    @Test
+    void aKeyThatMustBeAbsentIsNoExtension() {
+        scene.commit(part("b", "checks { key: 'hold' revision: 0 } " + HOLD.formatted(RESERVED, "")));
+
+        assertThat(scene.keys("b")).hasSize(1);
     }
 
     @Test

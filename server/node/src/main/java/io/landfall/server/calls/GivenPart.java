@@ -152,8 +152,11 @@ final class GivenPart {
         }
         for (int i = 0; i < expiring.size(); i++) {
             Touch put = expiring.get(i);
-            if (put.value == Value.TEXT) {
-                put.timer().requireAddIfReserving(new AsciiString(request, put.valueAt, put.valueLength, false));
+            // A key that must be absent has no adds to lose.
+            if (put.value == Value.TEXT && put.revision != 0) {
+                put.timer()
+                        .requireAddIfReserving(
+                                keyOf(put), new AsciiString(request, put.valueAt, put.valueLength, false));
             }
             put.timer().touch(collection, Bytes.of(keyOf(put)), catalog).write(scratch);
         }

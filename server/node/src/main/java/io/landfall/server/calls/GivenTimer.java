@@ -63,9 +63,9 @@ final class GivenTimer {
     }
 
     /// A put replaces its key's adds, and only the caller knows whether a reservation's amount is still owed.
-    void requireAddIfReserving(CharSequence text) {
+    void requireAddIfReserving(String key, CharSequence text) {
         if (adds.isEmpty() && RESERVATION.matcher(text).lookingAt()) {
-            throw ApiException.invalid("a reservation with a ttl and no add would give nothing back when it lapses."
+            throw ApiException.invalid("the reservation '" + key + "' has no add, so its lapse would give nothing back."
                     + " Repeat its add in onExpiry; or, if nothing is owed, put other text");
         }
     }
