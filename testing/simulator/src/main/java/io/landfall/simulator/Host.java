@@ -203,8 +203,9 @@ final class Host {
         return !everBad && counts.getOrDefault("logs_discarded", 0L) > 0;
     }
 
-    int timesDistrusted() {
-        return timesDistrusted;
+    /// Changes whenever it is rebooted, or its disk is put in doubt.
+    int doubts() {
+        return timesDistrusted + machine.powerLosses() + (formerMachine == null ? 0 : formerMachine.powerLosses());
     }
 
     Trust trust() {

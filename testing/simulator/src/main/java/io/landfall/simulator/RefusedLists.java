@@ -47,7 +47,7 @@ final class RefusedLists {
         } else if (cluster.isWhole()) {
             cluster.members().stream()
                     .filter(host -> host.trust() == Host.Trust.GOOD)
-                    .forEach(host -> doubtsWhenWhole.put(host, host.timesDistrusted()));
+                    .forEach(host -> doubtsWhenWhole.put(host, host.doubts()));
         }
         boolean allStarted = cluster.members().stream().allMatch(host -> host.machine.isUp());
         looks = asking.isEmpty() || !allStarted ? 0 : looks + 1;
@@ -59,7 +59,7 @@ final class RefusedLists {
 
     private void requireCause() {
         long doubted = cluster.everyHost().stream()
-                .filter(host -> doubtsWhenWhole.getOrDefault(host, -1) != host.timesDistrusted())
+                .filter(host -> doubtsWhenWhole.getOrDefault(host, -1) != host.doubts())
                 .count();
         if (doubted < FEWEST_DOUBTED) {
             throw new AssertionError("the directory asks for an order, though only " + doubted

@@ -42,6 +42,7 @@ public final class Machine {
     long coreWaitNanos;
     /// A machine without power is silent instead.
     boolean refusesConnections;
+    private int powerLosses;
 
     private final Map<Integer, DurablePosition> notes = new HashMap<>();
     private SimulatedFolder folder;
@@ -136,10 +137,15 @@ public final class Machine {
 
     /// Like a crash, but silent, and the note goes too. The next start cannot know that the disk is current.
     public void losePower() {
+        powerLosses++;
         stop();
         refusesConnections = false;
         loseUnsynced();
         notes.clear();
+    }
+
+    public int powerLosses() {
+        return powerLosses;
     }
 
     /// Also while the process runs. The copy is what a crash would have left.
