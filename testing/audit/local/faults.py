@@ -44,18 +44,21 @@ class Faults:
         self.recorder.write(stopped_by_themselves=self.cluster.stopped_by_themselves)
 
     async def run_the_timer(self) -> None:
-        """Runs `landfall resume` with every node, as the manual's timer does, whenever one asks for it.
+        """Runs `landfall resume` with every node, as the manual's timer does, from when one asks until it succeeds.
 
         The order must hide no other wait, so the checker is told of each request.
         """
+        is_due = False
         while True:
             doubted = self.spoiled | self.cluster.rebooted
             replies = await asyncio.gather(*(self.client.call("status", {}, node, 2, False) for node in self.client.in_use))
             if any(reply.body.get("awaitsOrderInRun") for reply in replies):
                 doubted |= self.spoiled | self.cluster.rebooted
                 self.recorder.write(asks_for_an_order=True, doubted=sorted(doubted), at=self.recorder.now())
+                is_due = True
+            if is_due:
                 listed = {*self.client.in_use, *self.also_listed}
-                await self.cluster.command("resume", "--wait", "1", *(self.cluster.addresses[node] for node in listed))
+                is_due = await self.cluster.command("resume", "--wait", "5", *(self.cluster.addresses[node] for node in listed)) != 0
             await asyncio.sleep(2)
 
     async def all_serve(self):
