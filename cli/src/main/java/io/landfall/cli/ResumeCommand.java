@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -34,21 +35,21 @@ final class ResumeCommand implements Callable<Integer> {
     public Integer call() {
         List<String> listed = nodes.addresses("resume");
         try (Admins admins = new Admins()) {
-            if (!json && allServe(admins.statuses(listed, false).values())) {
+            SeenNodes seen = SeenNodes.ofThisUser();
+            BooleanSupplier serves = () -> {
+                Collection<NodeStatus> answers = admins.statuses(listed, false).values();
+                seen.note(answers);
+                return !answers.isEmpty() && Health.ask(admins, listed).isServing();
+            };
+            if (!json && serves.getAsBoolean()) {
                 System.out.println("The cluster serves, and needs no order.");
                 return 0;
             }
             boolean serving = new Resumption(admins, listed, false)
-                    .offerUntil(
-                            Duration.ofSeconds(waitSeconds),
-                            () -> !admins.statuses(listed, false).isEmpty()
-                                    && Health.ask(admins, listed).isServing());
+                    .unless(seen::forgottenBy)
+                    .offerUntil(Duration.ofSeconds(waitSeconds), serves);
             new StatusReport(Health.ask(admins, listed)).print(json);
             return serving ? 0 : 1;
         }
-    }
-
-    private static boolean allServe(Collection<NodeStatus> answers) {
-        return !answers.isEmpty() && answers.stream().allMatch(status -> status.getState() == NodeStatus.State.SERVING);
     }
 }

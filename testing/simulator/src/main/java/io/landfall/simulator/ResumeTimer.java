@@ -2,6 +2,7 @@ package io.landfall.simulator;
 
 import io.landfall.api.NodeStatus;
 import io.landfall.api.ResumeRequest;
+import io.landfall.api.SeenStatus;
 import io.landfall.server.NodeService;
 import io.landfall.server.common.ApiException;
 import java.util.List;
@@ -49,7 +50,7 @@ final class ResumeTimer {
             ResumeRequest.Listed.Builder entry =
                     order.addNodesBuilder().setAddress(listed.info().getApi());
             if (!listed.status().equals(NodeStatus.getDefaultInstance())) {
-                entry.setStatus(listed.status());
+                entry.setStatus(SeenStatus.of(listed.status()));
             }
         }
         NodeService node = host.nodeService();

@@ -4,12 +4,15 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.landfall.api.NodeStatus;
 import io.landfall.api.ResumeRequest;
+import io.landfall.api.SeenStatus;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /// Gives a cold start the operator's list of nodes. Each waiting member of the directory checks it for itself.
 public final class Resumption {
@@ -21,12 +24,19 @@ public final class Resumption {
     private final boolean isNew;
     private Optional<String> refusal = Optional.empty();
     private long refusedSinceNanos;
+    private Function<Collection<NodeStatus>, Optional<String>> objection = _ -> Optional.empty();
 
     /// @param isNew whether the operator says that the cluster has never served
     public Resumption(Admins admins, List<String> addresses, boolean isNew) {
         this.admins = admins;
         this.addresses = addresses.stream().distinct().toList();
         this.isNew = isNew;
+    }
+
+    /// Gives no order while this finds fault with what the nodes answer.
+    public Resumption unless(Function<Collection<NodeStatus>, Optional<String>> fault) {
+        objection = fault;
+        return this;
     }
 
     /// Gives the order to each node that waits for one now. Harmless at any time.
@@ -37,7 +47,12 @@ public final class Resumption {
         refusal = Optional.empty();
         if (!waiting.isEmpty()) {
             // What a node held before one of those runs began would prove nothing, so all are asked again.
-            ResumeRequest.Builder order = rollCall();
+            Map<String, NodeStatus> answers = admins.statuses(addresses, false);
+            refusal = objection.apply(answers.values());
+            if (refusal.isPresent()) {
+                return;
+            }
+            ResumeRequest.Builder order = orderWith(answers);
             waiting.forEach((address, status) ->
                     give(address, order.setRun(status.getAwaitsOrderInRun()).build()));
         }
@@ -72,26 +87,15 @@ public final class Resumption {
         }
     }
 
-    private ResumeRequest.Builder rollCall() {
-        Map<String, NodeStatus> answers = admins.statuses(addresses, false);
+    private ResumeRequest.Builder orderWith(Map<String, NodeStatus> answers) {
         ResumeRequest.Builder order = ResumeRequest.newBuilder().setIsNew(isNew);
         for (String address : addresses) {
             ResumeRequest.Listed.Builder listed = order.addNodesBuilder().setAddress(address);
             if (answers.get(address) instanceof NodeStatus status) {
-                listed.setStatus(essentials(status));
+                listed.setStatus(SeenStatus.of(status));
             }
         }
         return order;
-    }
-
-    private static NodeStatus essentials(NodeStatus status) {
-        return NodeStatus.newBuilder()
-                .setState(status.getState())
-                .setSelf(status.getSelf())
-                .setFounding(status.getFounding())
-                .setCatalogVersion(status.getCatalogVersion())
-                .setHoldsDirectory(status.getHoldsDirectory())
-                .build();
     }
 
     private void give(String address, ResumeRequest order) {

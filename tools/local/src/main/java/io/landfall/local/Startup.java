@@ -58,6 +58,10 @@ record Startup(ClusterFile file, NodeProcesses processes, Admins admins) {
                 .map(LocalNode::api)
                 .filter(api -> !hasYetToJoin(api, statuses))
                 .toList();
+        if (!file.read().formed()) {
+            // No node has been seen to serve, so this is still the first `up`.
+            new Resumption(admins, listed, true).offer();
+        }
         Resumption resumption = new Resumption(admins, listed, false);
         resumption.offer();
         return resumption.refusal();
@@ -68,7 +72,7 @@ record Startup(ClusterFile file, NodeProcesses processes, Admins admins) {
                 && own.getState() == NodeStatus.State.EMPTY
                 && statuses.values().stream()
                         .flatMap(status -> status.getNodesList().stream())
-                        .noneMatch(node -> node.getApi().equals(api));
+                        .noneMatch(node -> !node.getRetired() && node.getApi().equals(api));
     }
 
     void awaitAnswer(int index) {
@@ -105,8 +109,12 @@ record Startup(ClusterFile file, NodeProcesses processes, Admins admins) {
     private void noteIdentity(int index, NodeStatus status) {
         int id = status.getSelf().getId();
         ClusterFile.Content noted = file.read();
-        if (status.getState() != NodeStatus.State.EMPTY && (noted.node(index).id() != id || !noted.formed())) {
-            file.update(content -> content.asFormed().with(content.node(index).withId(id)));
+        if (status.getState() != NodeStatus.State.EMPTY && noted.node(index).id() != id) {
+            file.update(content -> content.with(content.node(index).withId(id)));
+        }
+        boolean wasLed = status.getState() == NodeStatus.State.SERVING || status.getCatalogVersion() > 0;
+        if (wasLed && !noted.formed()) {
+            file.update(ClusterFile.Content::asFormed);
         }
     }
 

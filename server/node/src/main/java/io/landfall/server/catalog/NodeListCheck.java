@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.base.Ascii;
 import io.landfall.api.NodeStatus;
 import io.landfall.api.ResumeRequest.Listed;
+import io.landfall.api.ResumeRequest.Seen;
 import io.landfall.core.directory.Catalog;
 import java.util.List;
 import java.util.Optional;
@@ -36,7 +37,7 @@ record NodeListCheck(String founding, Catalog catalog, Set<Integer> named) {
 
     /// An empty node has yet to be told who it is, and a fenced process does not speak for its node's disk.
     static boolean answersAsANode(Listed entry) {
-        NodeStatus status = entry.getStatus();
+        Seen status = entry.getStatus();
         return !status.getFounding().isEmpty()
                 && status.getState() != NodeStatus.State.EMPTY
                 && status.getState() != NodeStatus.State.FENCED;

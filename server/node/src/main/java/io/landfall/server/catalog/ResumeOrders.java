@@ -3,9 +3,9 @@ package io.landfall.server.catalog;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import io.grpc.Status;
-import io.landfall.api.NodeStatus;
 import io.landfall.api.ResumeRequest;
 import io.landfall.api.ResumeRequest.Listed;
+import io.landfall.api.ResumeRequest.Seen;
 import io.landfall.core.directory.Catalog;
 import io.landfall.replication.Groups;
 import io.landfall.replication.Groups.Blockage.Cause;
@@ -81,7 +81,7 @@ public final class ResumeOrders {
         return order.getNodesList().stream()
                 .filter(NodeListCheck::answersAsANode)
                 .map(Listed::getStatus)
-                .filter(NodeStatus::getHoldsDirectory)
+                .filter(Seen::getHoldsDirectory)
                 .map(status -> status.getSelf().getId())
                 .collect(toUnmodifiableSet());
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.landfall.api.NodeInfo;
 import io.landfall.api.NodeStatus;
 import io.landfall.api.ResumeRequest.Listed;
+import io.landfall.api.ResumeRequest.Seen;
 import io.landfall.core.directory.Catalog;
 import java.util.List;
 import java.util.Set;
@@ -78,14 +79,14 @@ class NodeListCheckTest {
                 .differences(Stream.concat(four, Stream.of(more)).toList());
     }
 
-    private static NodeStatus.Builder node(int id) {
-        return NodeStatus.newBuilder()
+    private static Seen.Builder node(int id) {
+        return Seen.newBuilder()
                 .setState(NodeStatus.State.UNCONFIRMED)
                 .setFounding("ours")
                 .setSelf(NodeInfo.newBuilder().setId(id));
     }
 
-    private static Listed at(String address, NodeStatus.Builder status) {
+    private static Listed at(String address, Seen.Builder status) {
         return Listed.newBuilder().setAddress(address).setStatus(status).build();
     }
 
