@@ -1,9 +1,12 @@
 package io.landfall.simulator.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.replication.RaftSettings;
 import io.landfall.replication.log.SharedLog;
+import io.landfall.simulator.world.SimulatedFolder;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -46,5 +49,30 @@ class HungFlushTest {
         cluster.bootAll().awaitConvergence();
 
         assertThat(cluster.count("logs_discarded")).isZero();
+    }
+
+    /// See "A copy in `set-aside/` can lack a long log's entries" among the known issues.
+    @Test
+    void knownIssueAMemberThatHasLostItsStateSetsAsideOnlyTheEndOfALongLog() throws IOException {
+        Cluster cluster = new Cluster(1, 1, RaftSettings.defaults().forHeap(HEAP_BYTES));
+        Cluster.FOUNDERS.forEach(node -> cluster.machine(node).configure(2, 1 << 20));
+        cluster.bootAll().awaitConvergence();
+        SharedLog log = cluster.machine(0).process().log();
+        cluster.extraEntryBytes = 20_000;
+        cluster.await("it has a checkpoint", Duration.ofMinutes(5), () -> log.end() > 7 << 20);
+        cluster.flushesWaitFor.put(0, new CompletableFuture<>());
+        cluster.await("the log is long", Duration.ofMinutes(5), () -> log.end() > 14 << 20);
+        cluster.extraEntryBytes = 0;
+
+        cluster.machine(0).losePower();
+        cluster.flushesWaitFor.clear();
+        cluster.machine(0).folder().delete(SimulatedFolder.ROOT.resolve("state"));
+        cluster.mostReplayBytes = 1 << 20;
+        cluster.boot(0);
+        cluster.awaitConvergence();
+
+        assertThat(cluster.setAsideEntryBytes).as("the scene").isPositive();
+        assertThatThrownBy(() -> assertThat(cluster.setAsideEntryBytes).isGreaterThan(6 << 20))
+                .isInstanceOf(AssertionError.class);
     }
 }
