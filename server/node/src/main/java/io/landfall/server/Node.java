@@ -65,6 +65,7 @@ public final class Node implements NodeService {
     private static final long LEAST_REPLAY_BYTES = 32 << 20;
 
     private final CatalogCache catalog;
+    private final MedianClock clusterClock;
     private final boolean isAlone;
     private final Groups groups;
     private final InjectedStalls stalls;
@@ -101,7 +102,7 @@ public final class Node implements NodeService {
                 .toList();
         // The first loop also does the node's chores.
         MessageBus first = loops.getFirst().bus();
-        MedianClock clusterClock = new MedianClock(first, catalog::get, platform.wallMicros());
+        clusterClock = new MedianClock(first, catalog::get, platform.wallMicros());
         gateways = loops.stream()
                 .map(services -> new Gateway(services, platform.random().nextLong(Long.MAX_VALUE / 2)))
                 .toList();
@@ -301,6 +302,11 @@ public final class Node implements NodeService {
     @Override
     public boolean isRevoked(String tokenId) {
         return catalog.get().isRevoked(tokenId);
+    }
+
+    @Override
+    public long agreedMillis() {
+        return clusterClock.nowMicros() / 1_000;
     }
 
     @Override

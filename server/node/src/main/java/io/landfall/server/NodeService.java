@@ -76,6 +76,9 @@ public interface NodeService {
     /// False while it may have forgotten a revocation, or been down for one.
     boolean knowsItsRevocations();
 
+    /// The time by most of a group's clocks, in milliseconds since 1970. Until they are read, it is this node's own.
+    long agreedMillis();
+
     void proceedWithout(Set<Integer> nodes);
 
     /// Fails with an `ApiException` that says how the operator's nodes differ from the cluster's.

@@ -75,6 +75,14 @@ class WrongClockTest {
         }
     }
 
+    @Test
+    void everyNodeEndsTokensByTheTimeOfTheMajority() {
+        long trueMillis = cluster.host(4).machine.process().wallMicros() / 1_000;
+        assertThat(cluster.members())
+                .allSatisfy(
+                        host -> assertThat(host.nodeService().agreedMillis()).isCloseTo(trueMillis, within(50L)));
+    }
+
     /// A reader may keep younger ones waiting for as long as it has lived, so its age must be taken by one clock.
     @Test
     void aLeaderWhoseClockIsAheadLetsNoNewReaderKeepAKeyForLonger() {

@@ -60,7 +60,10 @@ public final class ApiServer implements AutoCloseable {
                 .http2InitialStreamWindowSize(WINDOW_BYTES);
         KeyFolder keys = apiSettings.keys();
         Authenticator authenticator = new Authenticator(
-                keys == null ? null : keys.tokens(), backend::isRevoked, backend::knowsItsRevocations);
+                keys == null ? null : keys.tokens(),
+                backend::isRevoked,
+                backend::knowsItsRevocations,
+                backend::agreedMillis);
         UnaryMethods methods = new UnaryMethods(backend, authenticator);
         HealthStatusManager health = new HealthStatusManager();
         setHealth(health, false);

@@ -31,6 +31,11 @@ public interface Backend {
     /// As [NodeService#knowsItsRevocations]. True of an empty node, which has nothing to keep from a token.
     boolean knowsItsRevocations();
 
+    /// As [NodeService#agreedMillis].
+    default long agreedMillis() {
+        return System.currentTimeMillis();
+    }
+
     void setFaults(Faults faults);
 
     /// How long the API's threads should gather input just now.

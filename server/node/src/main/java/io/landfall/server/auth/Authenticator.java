@@ -10,6 +10,7 @@ import io.landfall.security.Token;
 import io.landfall.security.TokenVerifier;
 import io.landfall.server.common.ApiException;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ public final class Authenticator {
     private final @Nullable TokenVerifier verifier;
     private final Predicate<String> isRevoked;
     private final BooleanSupplier knowsItsRevocations;
+    private final LongSupplier agreedMillis;
     /// A signature takes about a millisecond to check. Only genuine tokens get in, so a stranger cannot fill this.
     /// Nor can the holder of one, since a token has at most two texts that pass.
     private final Cache<String, Caller> verified =
@@ -27,10 +29,14 @@ public final class Authenticator {
 
     /// @param verifier null to let anyone do anything
     public Authenticator(
-            @Nullable TokenVerifier verifier, Predicate<String> isRevoked, BooleanSupplier knowsItsRevocations) {
+            @Nullable TokenVerifier verifier,
+            Predicate<String> isRevoked,
+            BooleanSupplier knowsItsRevocations,
+            LongSupplier agreedMillis) {
         this.verifier = verifier;
         this.isRevoked = isRevoked;
         this.knowsItsRevocations = knowsItsRevocations;
+        this.agreedMillis = agreedMillis;
     }
 
     /// Throws an [ApiException] unless the caller's token is good at this moment.
@@ -44,7 +50,7 @@ public final class Authenticator {
             Token token = verifier.verify(secret)
                     .orElseThrow(
                             () -> unauthenticated("the token is not one of this cluster's: get one from its operator"));
-            caller = new Permissions(token, isRevoked, knowsItsRevocations);
+            caller = new Permissions(token, isRevoked, knowsItsRevocations, agreedMillis);
             verified.put(secret, caller);
         }
         caller.requireCurrent();

@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /// Every rule about what a token may do and see. A request that no rule names needs `admin` over the whole cluster,
@@ -40,13 +41,16 @@ final class Permissions implements Caller {
     private final Token token;
     private final Predicate<String> isRevoked;
     private final BooleanSupplier knowsItsRevocations;
+    private final LongSupplier agreedMillis;
     private final VisibleFates fates =
             new VisibleFates(outcome -> mayInAll(READ, outcome), collection -> may(READ, collection));
 
-    Permissions(Token token, Predicate<String> isRevoked, BooleanSupplier knowsItsRevocations) {
+    Permissions(
+            Token token, Predicate<String> isRevoked, BooleanSupplier knowsItsRevocations, LongSupplier agreedMillis) {
         this.token = token;
         this.isRevoked = isRevoked;
         this.knowsItsRevocations = knowsItsRevocations;
+        this.agreedMillis = agreedMillis;
     }
 
     @Override
@@ -56,7 +60,9 @@ final class Permissions implements Caller {
 
     @Override
     public void requireCurrent() {
-        if (System.currentTimeMillis() >= token.expires().toEpochMilli()) {
+        long expires = token.expires().toEpochMilli();
+        // Either clock ends it, so that no clock which is behind lengthens its life.
+        if (System.currentTimeMillis() >= expires || agreedMillis.getAsLong() >= expires) {
             throw Authenticator.unauthenticated("the token expired at " + token.expires() + ": get a new one");
         }
         if (isRevoked.test(token.id())) {

@@ -414,6 +414,11 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
     }
 
     @Override
+    public long agreedMillis() {
+        return isEmpty() ? System.currentTimeMillis() : nodeService().agreedMillis();
+    }
+
+    @Override
     public boolean knowsItsRevocations() {
         return isEmpty() || nodeService().knowsItsRevocations();
     }

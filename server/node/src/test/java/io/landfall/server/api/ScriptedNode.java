@@ -52,6 +52,7 @@ final class ScriptedNode implements Backend, NodeService, AutoCloseable {
             .putCounters("parts revoked", 3)
             .build();
     volatile boolean knowsItsRevocations = true;
+    volatile long agreedMillis;
     volatile ClusterOverview overview = ClusterOverview.getDefaultInstance();
     /// Takes the place of [#answer].
     volatile @Nullable Function<Call, Answer> script;
@@ -159,6 +160,11 @@ final class ScriptedNode implements Backend, NodeService, AutoCloseable {
     @Override
     public CompletableFuture<Void> retain(Retention retention) {
         return retained;
+    }
+
+    @Override
+    public long agreedMillis() {
+        return agreedMillis;
     }
 
     @Override
