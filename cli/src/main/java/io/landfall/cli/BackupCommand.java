@@ -6,6 +6,7 @@ import io.landfall.backup.Backup;
 import io.landfall.backup.BackupException;
 import io.landfall.backup.BackupFolder;
 import io.landfall.backup.Chain;
+import io.landfall.backup.Lineage;
 import io.landfall.local.Admins;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -114,6 +115,10 @@ final class BackupCommand implements Callable<Integer> {
         });
         if (code == 0 && sound.stream().noneMatch(Chain::isFinished)) {
             throw new BackupException("the backup is unfinished; `landfall backup --to " + folder + "` finishes it");
+        }
+        if (code == 0) {
+            Lineage.requireOneHistory(
+                    sound.stream().dropWhile(chain -> !chain.isFinished()).toList());
         }
         return code;
     }

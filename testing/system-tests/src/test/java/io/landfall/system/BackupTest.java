@@ -187,6 +187,21 @@ class BackupTest {
         assertThat(landfall("backup", "verify", folder).error()).contains("another backup");
     }
 
+    /// The older one is given the later number, as if the cluster had gone back between them.
+    @Test
+    void verifyFlagsALaterFullBackupThatLacksWhatAnEarlierHas() throws IOException {
+        List<String> accounts = CLUSTER.newCollections("accounts", 2);
+        backUp(folder).succeeded();
+        var _ = transfer(accounts, 1);
+        backUp(folder, "--full").succeeded();
+        landfall("backup", "verify", folder).succeeded();
+
+        Path later = Files.move(folder.resolve("full-000001"), folder.resolve("full-000003"));
+
+        assertThat(landfall("backup", "verify", folder).error()).contains("full-000003 lacks some of what");
+        landfall("backup", "verify", later).succeeded();
+    }
+
     @Test
     void aFollowerMakesWayForEachFullBackupAndThenAddsToIt() throws IOException {
         try (Command following =

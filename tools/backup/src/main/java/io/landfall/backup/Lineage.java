@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
 /// A cluster that goes back to old disks keeps its name, and its feed may have dropped the [Anchor]s by the time of its
 /// next full backup. But a ledger forgets no [Verdict] until it expires, so a later chain must have those of the
 /// earlier.
-final class Lineage {
+public final class Lineage {
     /// A shard's verdicts are compared in several passes if they would take more than about 100 MB.
     private static final long VERDICTS_IN_A_PASS = 6_000_000;
 
@@ -25,6 +25,12 @@ final class Lineage {
 
     Lineage(Chain first) {
         extents.add(Extent.of(first));
+    }
+
+    /// Throws where a restore of the first of these, oldest first, would stop at a later one.
+    public static void requireOneHistory(List<Chain> chains) {
+        Lineage lineage = new Lineage(chains.getFirst());
+        chains.stream().skip(1).forEachOrdered(lineage::add);
     }
 
     List<Extent> extents() {
