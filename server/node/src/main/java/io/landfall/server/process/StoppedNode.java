@@ -198,10 +198,19 @@ public final class StoppedNode implements AutoCloseable {
         return names.getOrDefault(group, standInName(group));
     }
 
+    /// Whether a restore or an import had begun and, as far as this folder shows, not ended.
+    public boolean wasBeingRestored() {
+        return newestCatalog().isBeingRestored();
+    }
+
+    private Catalog newestCatalog() {
+        Catalog logged = directory.after(ClusterIdentity.of(identity).firstCatalog());
+        return logged.version() > catalog.version() ? logged : catalog;
+    }
+
     /// Its catalog, the shards that it holds, and their open tickets. Other folders may have the parts of those.
     public List<UnderWay> ledger() {
-        Catalog logged = directory.after(ClusterIdentity.of(identity).firstCatalog());
-        Catalog newest = logged.version() > catalog.version() ? logged : catalog;
+        Catalog newest = newestCatalog();
         List<UnderWay> found = new ArrayList<>();
         found.add(new UnderWay.Directory(newest.version(), BackupCalls.describe(newest, cluster())));
         for (int group = 1; !catalog.isCollection(group); group++) {
