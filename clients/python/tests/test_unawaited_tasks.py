@@ -10,6 +10,16 @@ from landfall import AsyncLandfall
 
 class UnawaitedTasksTest(unittest.IsolatedAsyncioTestCase):
     async def test_what_follows_gathered_reads_lands_too(self):
+        self.assertCountEqual(await self.keys_written_behind(gathers=2), ["order", "lane"])
+
+    async def test_known_issue_work_behind_many_gathers_is_left_out(self):
+        """The known issue "Python can leave out work that a function did not await"."""
+        keys = await self.keys_written_behind(gathers=20)
+        self.assertIn("order", keys)
+        with self.assertRaises(AssertionError):
+            self.assertIn("lane", keys)
+
+    async def keys_written_behind(self, gathers):
         tasks, has_read = [], asyncio.Event()
 
         async def free(tx):
@@ -18,8 +28,11 @@ class UnawaitedTasksTest(unittest.IsolatedAsyncioTestCase):
             return pallets
 
         async def take(tx):
-            [[pallets]] = await asyncio.gather(asyncio.gather(free(tx)))
-            tx.put("c", "lane", pallets - 2)
+            reads = free(tx)
+            for _ in range(gathers):
+                reads = asyncio.gather(reads)
+            await reads
+            tx.put("c", "lane", 2)
 
         async def book(tx):
             tasks.append(asyncio.create_task(take(tx)))
@@ -29,5 +42,6 @@ class UnawaitedTasksTest(unittest.IsolatedAsyncioTestCase):
         node = ScriptedNode(self)
         async with AsyncLandfall(node.address) as landfall:
             await landfall.transact("b", book)
+        await asyncio.gather(*tasks, return_exceptions=True)
         actions = node.requests("submit")[0].parts[0].actions
-        self.assertCountEqual([action.put.key for action in actions], ["order", "lane"])
+        return [action.put.key for action in actions]

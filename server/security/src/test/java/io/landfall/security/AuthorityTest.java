@@ -129,4 +129,21 @@ class AuthorityTest {
     void anEmptyPrefixIsAMistakeAndNotAGrantOfEverything() {
         assertThatThrownBy(() -> Grant.parse("write:")).isInstanceOf(IllegalArgumentException.class);
     }
+
+    /// See "A key that is removed from `tokens.pub`" among the known issues.
+    @Test
+    void knownIssueARemovedKeyCountsUntilARestart() throws Exception {
+        String secret = Files.readString(authority.adminToken()).strip();
+        KeyFolder running = new KeyFolder(node, List.of());
+        Path other = Authority.openOrCreate(temp.resolve("b"), DAY).certify(List.of("a.example"), DAY);
+        Files.write(node.resolve("tokens.pub"), Files.readAllBytes(other.resolve("tokens.pub")));
+        assertThat(new KeyFolder(node, List.of()).tokens().verify(secret))
+                .as("after a restart")
+                .isEmpty();
+
+        var _ = running.reloadIfChanged();
+
+        assertThatThrownBy(() -> assertThat(running.tokens().verify(secret)).isEmpty())
+                .isInstanceOf(AssertionError.class);
+    }
 }

@@ -1,14 +1,18 @@
 package io.landfall.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.api.DrainRequest;
 import io.landfall.api.ReplaceRequest;
 import io.landfall.core.directory.BalancingSettings;
+import io.landfall.server.catalog.CatalogCache;
 import io.landfall.server.common.NodeSettings;
 import io.landfall.simulator.NodeRecoveryTest.Scene;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -43,6 +47,32 @@ class ReplacedMemberTest {
         assertThatEveryGroupStartsWithTwoEmptyDisks(0, 1, 2, 3, 4);
     }
 
+    /// See "A group can wait for a node that has just left it" among the known issues. But for the moment of the
+    /// power cut, this is [#norDoesItIfTheMemberThatWasToLeaveHasStayed].
+    @Test
+    void knownIssueItWaitsIfTheDirectoryHasYetToRecordThatTheMoveEnded() {
+        placeEveryGroupOnADeadNode(1);
+        Host host = scene.cluster.host(2);
+        var _ = host.nodeService()
+                .drain(DrainRequest.newBuilder().setNode(4).setCancel(true).build());
+        BooleanSupplier hasLeft = () ->
+                CatalogCache.saved(
+                                host.node().orElseThrow().identity(),
+                                host.machine.process().store())
+                        .groups()
+                        .stream()
+                        .noneMatch(group -> group.members().contains(5));
+        assertThat(hasLeft.getAsBoolean()).as("the scene").isFalse();
+        assertThat(scene.world.runUntilSeen(hasLeft, REPLACE_AFTER.multipliedBy(3)))
+                .as("the scene")
+                .isTrue();
+
+        restartWithTwoEmptyDisks(0, 1, 2, 3, 4);
+
+        assertThatThrownBy(scene::resumeOnceItAsks).isInstanceOf(AssertionError.class);
+        assertThat(scene.cluster.awaitedIds()).as("why it never asks").containsExactly(5);
+    }
+
     /// Node 5 dies before it has taken part, so no member's disk shows that it came and went.
     private void placeEveryGroupOnADeadNode(int seed) {
         NodeSettings usual = NodeSettings.defaults();
@@ -71,6 +101,14 @@ class ReplacedMemberTest {
     }
 
     private void assertThatEveryGroupStartsWithTwoEmptyDisks(Integer... voters) {
+        restartWithTwoEmptyDisks(voters);
+        scene.resumeOnceItAsks();
+        scene.world.runFor(A_WHILE);
+        assertThat(scene.cluster.awaitedIds()).isEmpty();
+        assertThat(scene.cluster.groupsWithALeader()).hasSize(3);
+    }
+
+    private void restartWithTwoEmptyDisks(Integer... voters) {
         assertThat(scene.cluster.voters().values())
                 .as("the scene")
                 .hasSize(3)
@@ -78,9 +116,5 @@ class ReplacedMemberTest {
         scene.cluster.switchOff();
         List.of(0, 1).forEach(node -> scene.cluster.host(node).machine.wipeDisk());
         List.of(voters).forEach(node -> scene.cluster.host(node).start());
-        scene.resumeOnceItAsks();
-        scene.world.runFor(A_WHILE);
-        assertThat(scene.cluster.awaitedIds()).isEmpty();
-        assertThat(scene.cluster.groupsWithALeader()).hasSize(3);
     }
 }

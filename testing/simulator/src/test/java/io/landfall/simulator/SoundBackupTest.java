@@ -3,9 +3,11 @@ package io.landfall.simulator;
 import static io.landfall.simulator.BackupSimulationTest.SILENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.landfall.api.BackupRequest;
 import io.landfall.api.BackupResponse;
+import io.landfall.api.Outcome;
 import io.landfall.api.Reason;
 import io.landfall.backup.Backup;
 import io.landfall.backup.BackupException;
@@ -303,6 +305,47 @@ class SoundBackupTest {
         assertThat(cuts).hasValue(4);
         assertThat(restored.restore(folder, new Target.Latest())).isEmpty();
         assertThat(restored.counter("money")).isEqualTo(1);
+    }
+
+    /// See "A backup cannot begin while the directory has no majority" among the known issues.
+    @Test
+    void knownIssueABackupDoesNotBeginWhileOnlyTheDirectoryIsSilent() throws IOException {
+        old.backUp(folder);
+        old.access.beforeStep = step -> {
+            if (step.getDescribe()) {
+                throw new SimulatedAccess.Killed();
+            }
+        };
+
+        Throwable failure = catchThrowableOfType(SimulatedAccess.Killed.class, () -> old.backUp(folder));
+
+        assertThatThrownBy(() -> assertThat(failure).isNull()).isInstanceOf(AssertionError.class);
+    }
+
+    /// See "An earlier release's backup can verify though it is wrong" among the known issues. That release compared no
+    /// anchors, and nor does a backup that is told that they are pruned.
+    @Test
+    void knownIssueABackupThatSplicedTwoHistoriesVerifies() throws IOException {
+        old.access.create("money");
+        old.backUp(folder);
+        List<Machine.Image> copies = copyDisks();
+        pay(old, "dropped", 3);
+        old.backUp(folder);
+        returnTo(copies);
+        old.access.beforeStep = step -> {
+            if (step.getOneEntry()) {
+                throw new BackupException.FellBehind();
+            }
+        };
+        old.backUp(folder);
+        assertThat(new BackupFolder(folder).chains()).as("the scene").hasSize(1);
+
+        new BackupFolder(folder).chains().getFirst().get().verify(_ -> {});
+        restored.restore(folder, new Target.Latest());
+
+        Outcome.Kind confirmed = restored.lookUp("kept0").getOutcome();
+        assertThatThrownBy(() -> assertThat(confirmed).isEqualTo(Outcome.Kind.COMMITTED))
+                .isInstanceOf(AssertionError.class);
     }
 
     private boolean isKilledAfter(int steps, Path to) throws IOException {

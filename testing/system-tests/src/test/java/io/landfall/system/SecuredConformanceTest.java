@@ -88,6 +88,20 @@ class SecuredConformanceTest {
         NodeClientTest.runTests("security", dir);
     }
 
+    @Test
+    void knownIssueTheDebugLogPrintsTokens() throws IOException {
+        String token = Files.readString(LocalCluster.authorityIn(dir).resolve("admin.token"))
+                .strip();
+        var debug = Map.of("JAVA_TOOL_OPTIONS", "-Dorg.slf4j.simpleLogger.defaultLogLevel=debug");
+
+        String log = Command.run(debug, Command.LANDFALL, "resolve", "logged", "--dir", dir.toString())
+                .err();
+
+        assertThat(log).as("the scene").contains("OUTBOUND HEADERS");
+        KnownIssue.stillBreaks(
+                "gRPC's debug log prints tokens", () -> assertThat(log).doesNotContain(token));
+    }
+
     private static String caOf(String authority) {
         return dir.resolve(authority).resolve("ca.crt").toString();
     }

@@ -1,6 +1,7 @@
 package io.landfall.core.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.core.directory.Catalog.Group;
 import io.landfall.core.wire.Encoder;
@@ -40,6 +41,19 @@ class CatalogHistoryTest {
             assertThat(new Encoder().list(page, Catalog.Event::write).size()).isLessThan(4 << 20);
             copy.add(page);
         }
+    }
+
+    /// See "The catalog's history grows for ever" among the known issues.
+    @Test
+    void knownIssueEventsThatLaterOnesHaveReplacedAreAllKept() {
+        CatalogHistory history = new CatalogHistory(List.of());
+        for (int move = 0; move < 100_000; move++) {
+            history.add(List.of(new Group(2, "a", collection(2, "a").birth(), NODES, move % 5, 0)));
+        }
+
+        int kept = history.from(0).size();
+
+        assertThatThrownBy(() -> assertThat(kept).isLessThan(100_000)).isInstanceOf(AssertionError.class);
     }
 
     private static Group collection(int id, String name) {

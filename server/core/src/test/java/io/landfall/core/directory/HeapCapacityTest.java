@@ -3,6 +3,7 @@ package io.landfall.core.directory;
 import static io.landfall.core.directory.PlacementTest.found;
 import static io.landfall.core.directory.PlacementTest.node;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.core.directory.Catalog.Node;
 import io.landfall.core.message.ToDirectory;
@@ -10,6 +11,7 @@ import io.landfall.core.message.ToDirectory.Report;
 import io.landfall.core.message.ToGateway;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -179,6 +181,26 @@ class HeapCapacityTest {
         assertThat(fleet.drainByForce(11)).isInstanceOf(ToGateway.Done.class);
         fleet.runMinutes(10);
         assertThat(fleet.stateOf(11)).isEqualTo(Node.State.RETIRED);
+    }
+
+    /// See "A move can wait for ever if the heaps are nearly full" among the known issues. The two nodes that could
+    /// take a dead node's group are full, and the four others have room for any group of theirs.
+    @Test
+    void knownIssueNoGroupIsMovedToMakeRoomForAnother() {
+        Fleet fleet = filled(7, _ -> MOST);
+        List<Integer> members = fleet.catalog().groups().getLast().members();
+        int[] heaps = IntStream.range(0, 7)
+                .map(node -> members.contains(node) ? 2 * MOST : (int) fleet.heldBy(node))
+                .toArray();
+        watch(fleet, node -> heaps[node]);
+        int dead = members.getFirst();
+        long held = fleet.heldBy(dead);
+
+        fleet.silent.add(dead);
+        fleet.runMinutes(120);
+
+        assertThat(fleet.heldBy(dead)).as("its other groups have moved").isLessThan(held);
+        assertThatThrownBy(() -> assertThat(fleet.heldBy(dead)).isZero()).isInstanceOf(AssertionError.class);
     }
 
     /// Every group wants the lone node, which holds only two thirds of them.

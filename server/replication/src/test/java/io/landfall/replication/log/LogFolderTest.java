@@ -97,6 +97,21 @@ class LogFolderTest {
         assertThat(LogFolder.find(folder)).isEqualTo(folder);
     }
 
+    /// See "Nothing can read a log's segments beyond their damage" among the known issues.
+    @Test
+    void knownIssueASoundSegmentAfterADamagedOneIsNotRead() throws IOException {
+        byte[] noise = Files.readAllBytes(segment(1));
+        new Random(1).nextBytes(noise);
+        Files.write(segment(1), noise);
+        replayed.clear();
+
+        assertThat(FileSharedLog.inspect(folder, (_, block) -> replayed.add(block.readInt())))
+                .isEqualTo(DAMAGED);
+
+        assertThat(replayed).startsWith(1);
+        assertThatThrownBy(() -> assertThat(replayed).contains(3)).isInstanceOf(AssertionError.class);
+    }
+
     private Path segment(int number) throws IOException {
         return folder.resolve(new RealDisk(folder).list().get(number));
     }
