@@ -1,6 +1,6 @@
 # Attempts at the hot keys that still collapse or starve
 
-Six [known issues](../docs/known-issues.md#bugs-under-contention-or-overload) were tried again, after [turns could be suspended](bugs/false-age-starves-readers.md#two-ways-round-that-fix). None was mended.
+Six [known issues](../docs/known-issues.md#bugs-under-contention-or-overload) were tried again, after [turns could be suspended](bugs/false-age-starves-readers.md#two-ways-round-that-fix). None was mended. That suspension has since been undone, so these numbers and this patch need its patch first.
 Each has a deterministic test that is expected to fail. All numbers are from `Leaders`, the real collections and coordinator in simulated time, where a key serves about 22 transactions a second.
 Nothing here was run on real nodes. [One patch](experiments/contention/hot-key-attempts.patch) has every attempt, behind the system properties that are named below.
 

@@ -17,7 +17,7 @@
 A second tester got round the fix in two ways: the false names read another key first, or the honest function does. A turn has one age for all its keys, which is fixed at its first read. And an honest part gives way to any older turn.
 We had guessed that a mend must give turns and parts different orders, and so risk deadlock. It need not.
 
-**Fix.** A turn only protects a write, so the leader judges what turns achieve, and not what age they claim (`UnusedTurns`). When turns that ended with no part have had a key for a second,
+**[A fix](../experiments/contention/suspended-turns.patch), which was undone.** A turn only protects a write, so the leader judges what turns achieve, and not what age they claim (`UnusedTurns`). When turns that ended with no part have had a key for a second,
 and no reader's write was staged meanwhile, the key suspends its turns for 10 s. A name that has brought no part to that collection then reads at once, and keeps nobody waiting.
 One that loses gets a real turn for its retry. Further unused turns prolong the suspension. It needs no wall clock, and changes nothing that is stored or sent.
 
@@ -35,5 +35,8 @@ In simulated time an overloaded key that could serve 22 a second still committed
 
 ## Still open
 
-A liar that first submits a losing attempt under each name is taken for a retry. `UnusedTurnsTest.knownIssueALiarWhoseNames…` shows that, and is expected to fail.
+A tester of that fix found that it starved honest callers. A function that reads two keys, one of them hot, and then gives up never got its verdict: it ran 200 times, and timed out.
+Its check goes under another name, so its turns counted as unused, and it never counted as a retry. That takes only plain use, so it is worse than the liar. `FalseAgeTest` has its expected failure again.
+
+The patch has a second gap. A liar that first submits a losing attempt under each name is taken for a retry. `UnusedTurnsTest.knownIssueALiarWhoseNames…` shows that, and is expected to fail.
 A leader cannot tell those turns from the second runs of slow functions, which also run out. Suspending them too [starved slow functions](../hot-key-attempts.md#a-liar-that-submits-losing-attempts).

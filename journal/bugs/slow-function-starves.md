@@ -23,6 +23,8 @@ it needs a note for every transaction. Nothing was tried for a function that giv
 
 ## A slow reader waits for a late one
 
+This was part of [a patch that was undone](false-age-starves-readers.md#still-open).
+
 A reader was answered anyway once its line had stood still for 2 s, even behind a long turn. A slow function then spent a whole run that was sure to lose. Now one that has earned a long turn waits for a holder in a late attempt.
 Together with [suspended turns](false-age-starves-readers.md#two-ways-round-that-fix), which keep doomed first runs out of the line, that mends the slow functions that give no age.
 

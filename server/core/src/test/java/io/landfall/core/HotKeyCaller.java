@@ -22,9 +22,9 @@ import java.util.List;
 /// One call on the hot key of each of some collections. It reads, retries and gives up as the clients do.
 final class HotKeyCaller {
     static final int DEADLINE_MILLIS = 30_000;
-    static final Bytes HOT = Bytes.of("hot");
 
     private static final int PATIENCE_MILLIS = 2_000;
+    private static final Bytes HOT = Bytes.of("hot");
 
     enum Use {
         PUT,

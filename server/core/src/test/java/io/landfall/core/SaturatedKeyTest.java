@@ -7,14 +7,7 @@ import io.landfall.core.message.Message;
 import io.landfall.core.message.ReplyAddress;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToGateway;
-import io.landfall.core.model.Action;
-import io.landfall.core.model.Part;
-import io.landfall.core.model.Ticket;
-import io.landfall.core.model.TransactionHeader;
-import io.landfall.core.model.TransactionId;
-import io.landfall.core.runtime.MemoryAccount;
 import io.landfall.core.wire.Bytes;
-import io.landfall.core.wire.Encoder;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Collections;
@@ -97,7 +90,7 @@ class SaturatedKeyTest {
     void slowTurnsThatKeepComingBetweenFastOnesCountInFull() {
         for (int reader = 9; reader < 109; reader++) {
             rig.pass(reader % 2 == 0 ? 20 : 100);
-            rig.receiveNow(stalePartOf(reader));
+            rig.receiveNow(new ToCollection.EndTurn(new ToCollection.Read(List.of()), name(reader)));
             rig.receiveNow(turn(HOT, reader + 21, PATIENT));
             for (int waiting = reader + 2; waiting < reader + 21; waiting++) {
                 rig.receiveNow(turn(HOT, waiting, PATIENT));
@@ -142,14 +135,6 @@ class SaturatedKeyTest {
 
     private static ToCollection.TakeTurn turn(List<Bytes> keys, int reader, int patienceMillis) {
         return new ToCollection.TakeTurn(new ToCollection.Read(keys), name(reader), reader, false, patienceMillis);
-    }
-
-    private static ToCollection.Pend stalePartOf(int reader) {
-        Encoder body = new Encoder();
-        new Part(Part.UNCHECKED, List.of(new Part.Touch(HOT, 1, Action.none()))).write(body);
-        var header = new TransactionHeader(new TransactionId(name(reader), 1), 7, reader, 10_000);
-        return new ToCollection.Pend(
-                new Ticket(0, 1, reader), header, body.toArray(), 5_000, 100, MemoryAccount.NO_CLIENT);
     }
 
     private static Bytes name(int reader) {

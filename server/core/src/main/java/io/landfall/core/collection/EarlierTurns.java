@@ -35,10 +35,6 @@ final class EarlierTurns {
         return noteOf(name) instanceof Note note && note.attempts() >= RUNS_IN_VAIN ? Math.max(1, note.nanos()) : 0;
     }
 
-    boolean hasSubmitted(Bytes name) {
-        return noteOf(name) instanceof Note note && !note.awaitsPart();
-    }
-
     /// The turn ended without a part. Its function may still be running, or its reader may have gone. An age outlasts
     /// one short turn of that kind, and after that only a part brings it back.
     void ranOut(Turn turn) {
@@ -58,10 +54,7 @@ final class EarlierTurns {
     /// The turn's part has come, and may yet lose. Most are first attempts that bring their own age, and need no note.
     void used(Turn turn, LivePart part) {
         Note note = noteOf(turn.name);
-        if (note != null
-                || turn.wasSuspended
-                || part.header.id().attempt() > 1
-                || part.sinceMicros != turn.sinceMicros) {
+        if (note != null || part.header.id().attempt() > 1 || part.sinceMicros != turn.sinceMicros) {
             note(part, note != null && isSameRun(note, turn) ? note.nanos() : turn.firstBeganNanos);
         }
     }

@@ -49,10 +49,6 @@ final class KeyLock extends CachedRow {
     @Nullable
     ReaderQueue queue;
 
-    /// Null until a turn on it has ended without a part.
-    @Nullable
-    UnusedTurns unusedTurns;
-
     /// Null if nobody had to wait when a new part was last staged here.
     @Nullable
     PartQueue partQueue;
@@ -127,10 +123,6 @@ final class KeyLock extends CachedRow {
     @Nullable
     LockRequest firstHolder() {
         return firstHolder;
-    }
-
-    boolean areTurnsSuspended(long nowNanos) {
-        return unusedTurns != null && unusedTurns.areSuspended(nowNanos);
     }
 
     /// Whoever had the turn loses it.

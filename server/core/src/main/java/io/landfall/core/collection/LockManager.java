@@ -368,9 +368,6 @@ final class LockManager {
     private void noteServed(LivePart part) {
         for (LockRequest lockRequest : part.lockRequests) {
             KeyLock lock = lockRequest.lock;
-            if (lock.unusedTurns != null && lockRequest.mode == LockMode.EXCLUSIVE && lockRequest.touch.checks()) {
-                lock.unusedTurns.reset(nowNanos);
-            }
             if (lock.partQueue instanceof PartQueue line && (part.blockedOnce || line.hasWaiters(pass))) {
                 line.served(nowNanos);
             } else {

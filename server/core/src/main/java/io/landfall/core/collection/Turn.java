@@ -73,11 +73,6 @@ final class Turn extends LockWaiter {
     /// In a late attempt, how long its function took last time. Otherwise 0. See [EarlierTurns].
     long neededNanos;
 
-    /// Whether its name's last run here ended in a part, and whether it has gone without a key for lack of that.
-    boolean hasSubmitted;
-
-    boolean wasSuspended;
-
     /// When its reader wants to have been answered.
     long dueNanos;
 
@@ -151,11 +146,6 @@ final class Turn extends LockWaiter {
     /// Whether its function has already run twice in vain.
     boolean isLate() {
         return neededNanos > 0;
-    }
-
-    /// Whether it neither waits for the key's turn nor keeps anybody from it. See [UnusedTurns].
-    boolean isSuspendedOn(KeyLock lock, long nowNanos) {
-        return !hasSubmitted && lock.areTurnsSuspended(nowNanos);
     }
 
     void setShared(KeyLock lock, boolean isShared) {

@@ -44,9 +44,6 @@ final class TurnTable {
 
     private static final int USUAL_TURNS_AGAINST_YOUNGER = 4;
 
-    /// Nobody is charged for these slots. Any others stay suspended only while they are in use.
-    private static final int MOST_KEPT_SUSPENDED = 16;
-
     private final GroupContext context;
     private final RowCache<KeyLock> cache;
     private final KeyLock whole;
@@ -59,9 +56,6 @@ final class TurnTable {
     private final EarlierTurns earlier;
     private final long seed;
     private final HashChains<Turn> byName = new HashChains<>();
-
-    /// Slots that are pinned so that their [UnusedTurns] outlast a moment with no reader.
-    private final List<KeyLock> suspended = new ArrayList<>();
 
     TurnTable(GroupContext context, RowCache<KeyLock> cache, KeyLock whole) {
         this.context = context;
@@ -195,7 +189,6 @@ final class TurnTable {
         Turn turn =
                 new Turn(request.name(), from.client(), sinceMicros, ageNanos, context.nanoTime() + LONGEST_WAIT_NANOS);
         turn.neededNanos = earlier.neededNanos(request.name());
-        turn.hasSubmitted = earlier.hasSubmitted(request.name());
         turn.patienceNanos = MILLISECONDS.toNanos(request.patienceMillis());
         turn.dueNanos = context.nanoTime() + turn.patienceNanos;
         return turn;
@@ -261,23 +254,14 @@ final class TurnTable {
         KeyLock busy = null;
         boolean isNext = true;
         for (KeyLock lock : turn.locks) {
-            if (turn.isSuspendedOn(lock, nowNanos)) {
-                continue;
-            }
             if (!turn.begun) {
-                long movedNanos = mustOutwait(turn, lock.turn) ? nowNanos : lock.lineMovedNanos;
-                turn.lastChanceNanos += Math.max(0, movedNanos + LONGEST_WAIT_NANOS - turn.lastChanceNanos);
+                turn.lastChanceNanos += Math.max(0, lock.lineMovedNanos + LONGEST_WAIT_NANOS - turn.lastChanceNanos);
             }
             boolean behindOlder = lock.awaitedInPass == pass && !turn.equals(lock.turn) && !isInBatch(turn, lock);
             isNext &= !behindOlder;
             busy = behindOlder || isKeptFrom(turn, lock, nowNanos) ? lock : busy;
         }
         for (KeyLock lock : turn.locks) {
-            if (turn.isSuspendedOn(lock, nowNanos)) {
-                turn.wasSuspended = true;
-                lock.leaveTurn(turn);
-                continue;
-            }
             if (busy == null) {
                 give(turn, lock, pass, nowNanos);
             } else if (!turn.begun) {
@@ -286,11 +270,6 @@ final class TurnTable {
             lock.awaitedInPass = isNext && busy != null ? pass : lock.awaitedInPass;
         }
         return busy;
-    }
-
-    /// A slow function that ran beside a late one would be sure to lose, and has time for only a few runs.
-    private boolean mustOutwait(Turn waiter, @Nullable Turn holder) {
-        return waiter.neededNanos > turnNanos && holder != null && holder.begun && holder.isLate();
     }
 
     /// All the readers that only check a key, and that were in its line when one of them got it, go together. Writers
@@ -323,7 +302,6 @@ final class TurnTable {
         Turn holder = lock.turn;
         if (holder == null
                 || holder.name.equals(waiter.name)
-                || holder.isSuspendedOn(lock, nowNanos)
                 || (waiter instanceof Turn turn && turn.sharesTurnOf(lock))) {
             return false;
         }
@@ -381,31 +359,8 @@ final class TurnTable {
         if (turn != null) {
             if (turn.begun) {
                 earlier.ranOut(turn);
-                countUnused(turn);
             }
             release(turn);
-        }
-    }
-
-    private void countUnused(Turn turn) {
-        for (KeyLock lock : turn.locks) {
-            lock.unusedTurns = lock.unusedTurns == null ? new UnusedTurns(turn.firstBeganNanos) : lock.unusedTurns;
-            lock.unusedTurns.add(turn.firstBeganNanos, context.nanoTime());
-            if (lock.areTurnsSuspended(context.nanoTime())
-                    && suspended.size() < MOST_KEPT_SUSPENDED
-                    && !lock.equals(whole)
-                    && !suspended.contains(lock)) {
-                cache.pinAgain(lock);
-                suspended.add(lock);
-            }
-        }
-    }
-
-    private void unpinResumed() {
-        for (int i = suspended.size() - 1; i >= 0; i--) {
-            if (!suspended.get(i).areTurnsSuspended(context.nanoTime())) {
-                cache.unpin(suspended.remove(i));
-            }
         }
     }
 
@@ -433,11 +388,10 @@ final class TurnTable {
         }
     }
 
-    /// Ends the turns that have run out, and says whether any turn or suspension remains.
+    /// Ends the turns that have run out, and says whether any remain.
     boolean expire() {
-        unpinResumed();
         if (byName.isEmpty()) {
-            return !suspended.isEmpty();
+            return false;
         }
         long now = context.nanoTime();
         List<Turn> expired = new ArrayList<>();
@@ -451,7 +405,7 @@ final class TurnTable {
             context.mark(Metric.TURN_EXPIRED);
         }
         byName.shrink();
-        return !byName.isEmpty() || !suspended.isEmpty();
+        return !byName.isEmpty();
     }
 
     private void release(Turn turn) {
