@@ -30,7 +30,6 @@ A staged part that lands gets a revision 2³⁹ beyond its copy's, since a lost 
 
 **Cost.** Exports have format 3, and grow with the outcomes. A whole import needs an empty cluster with as many shards, and room in the temporary folder. Nothing on a booking's path changed.
 
-**Limits.** If the ledger's copy lags and a collection has forgotten a part that only checked, that part counts as missing, and the commit becomes a partial.
-A repaired partial that lacks yet another part is opened again, and can then only be acknowledged, since its repair has landed.
+**What it got wrong.** [A commit was called lost](import-calls-a-commit-lost.md), [a repaired partial was opened](import-reopens-a-repaired-partial.md), and [a revision was false](import-reports-a-false-revision.md). Those entries correct the table above.
 
 **Tests.** `ImportOutcomesTest` exports real nodes twice, and imports the late files alone and mixed with early ones. `ImportedLedgerTest` draws 300 histories, in which each copy ends at a step of its own.

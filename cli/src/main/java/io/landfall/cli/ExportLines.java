@@ -44,6 +44,7 @@ final class ExportLines {
         @JsonSubTypes.Type(name = "group", value = UnderWay.Group.class),
         @JsonSubTypes.Type(name = "staged", value = UnderWay.Staged.class),
         @JsonSubTypes.Type(name = "standing", value = UnderWay.Standing.class),
+        @JsonSubTypes.Type(name = "forgotten", value = UnderWay.Forgotten.class),
         @JsonSubTypes.Type(name = "binding", value = UnderWay.Binding.class),
         @JsonSubTypes.Type(name = "horizon", value = UnderWay.Horizon.class),
         @JsonSubTypes.Type(name = "directory", value = UnderWay.Directory.class),

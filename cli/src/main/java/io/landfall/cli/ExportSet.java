@@ -77,6 +77,11 @@ final class ExportSet {
     }
 
     private static void requireSameCluster(ExportFile ledger, ExportFile file) throws IOException {
+        if (ledger.format() < ExportFile.FORMAT) {
+            throw new IOException(
+                    "%s has format %d, which lacks what settles outcomes: export its folder with this version"
+                            .formatted(ledger.path(), ledger.format()));
+        }
         if (ledger.format() != file.format()) {
             throw differentFormats(ledger, file);
         }

@@ -7,6 +7,7 @@ import com.google.common.hash.Hashing;
 import io.landfall.api.BackupCatalog;
 import io.landfall.api.RestoreStatus;
 import io.landfall.backup.ImportContents;
+import io.landfall.server.process.ExportedKey;
 import io.landfall.server.process.ImportedGroups;
 import io.landfall.server.process.StagedVerdicts;
 import io.landfall.server.process.UnderWay;
@@ -42,6 +43,7 @@ final class ExportedCluster implements ImportContents {
             file.readAgain(_ -> {}, groups::addWriters);
         }
         exports.files().forEach(file -> groups.addCopy(file.underWay(), exports.judge(file)));
+        exports.files().forEach(file -> groups.judgeLapses(file.underWay(), exports.judge(file)));
         Set<Integer> lacking = new TreeSet<>(catalog.born);
         for (ExportFile file : exports.files()) {
             var verdicts = exports.verdicts(file);
@@ -58,7 +60,25 @@ final class ExportedCluster implements ImportContents {
         lacking.forEach(gaps::lacksCollection);
         groups.settle(gaps);
         catalog.reach(groups.highestGroup());
+        for (ExportFile file : exports.files()) {
+            reportHolds(file, gaps);
+        }
         gaps.requireChoices(exports.inDoubt());
+    }
+
+    private void reportHolds(ExportFile file, ImportGaps gaps) throws IOException {
+        if (exports.files().stream().anyMatch(other -> groups.mayHaveGivenBack(file.group(), other.group()))) {
+            exports.read(file, key -> {
+                if (mayBeGivenBack(key, file)) {
+                    gaps.dropsExpiry(file.group(), key);
+                }
+            });
+        }
+    }
+
+    private boolean mayBeGivenBack(ExportedKey key, ExportFile file) {
+        return key.expiry().getOnExpiryList().stream()
+                .anyMatch(add -> groups.mayHaveGivenBack(file.group(), catalog.groupOf(add.getCollection())));
     }
 
     private void readShards(ImportGaps gaps) throws IOException {
@@ -131,7 +151,8 @@ final class ExportedCluster implements ImportContents {
         try {
             for (ExportFile file : exports.files()) {
                 exports.read(file, key -> {
-                    visitor.accept(groups.records(key, file.group(), catalog::groupOf), file.group());
+                    ExportedKey loaded = mayBeGivenBack(key, file) ? new ExportedKey(key.entry()) : key;
+                    visitor.accept(groups.records(loaded, file.group(), catalog::groupOf), file.group());
                     keyCounts.merge(file.group(), 1L, Long::sum);
                 });
             }

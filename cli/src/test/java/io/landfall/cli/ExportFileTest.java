@@ -81,7 +81,7 @@ class ExportFileTest {
     @Test
     void theFormatIsPinned() throws IOException {
         assertThat(Files.readString(path)).startsWith("""
-                {"landfallExport":3,"cluster":"tide","collection":"orders","term":3,"index":120,"revision":57,"underWay":[\
+                {"landfallExport":4,"cluster":"tide","collection":"orders","term":3,"index":120,"revision":57,"underWay":[\
                 {"kind":"group","group":7,"term":3,"index":120},\
                 {"kind":"staged","ticket":{"shard":1,"term":2,"sequence":3},"id":"three","atomic":true,"revoked":false,"part":{"collection":"orders","actions":[{"put":{"key":"c","int":"1"}}]}},\
                 {"kind":"begun","ticket":{"shard":1,"term":2,"sequence":3},"shard":{"kind":"group","group":1,"term":2,"index":9},"collections":[7,8]},\
@@ -112,6 +112,28 @@ class ExportFileTest {
     }
 
     @Test
+    void theSecondFormatIsStillRead() throws IOException {
+        Files.writeString(path, """
+                {"landfallExport":2,"cluster":"tide","collection":"orders","term":3,"index":120,"revision":57,"underWay":[\
+                {"kind":"group","group":7,"term":3,"index":120},\
+                {"kind":"staged","ticket":{"shard":1,"term":2,"sequence":3},"id":"three","atomic":true,"revoked":false,"part":{"collection":"orders","actions":[{"put":{"key":"c","int":"1"}}]}},\
+                {"kind":"begun","ticket":{"shard":1,"term":2,"sequence":3},"shard":{"kind":"group","group":1,"term":2,"index":9},"collections":[7,8]},\
+                {"kind":"ended","ticket":{"shard":1,"term":2,"sequence":3},"shard":{"kind":"group","group":1,"term":2,"index":9},"revisions":{"7":58}},\
+                {"kind":"unknown","ticket":{"shard":1,"term":2,"sequence":3},"shard":{"kind":"group","group":1,"term":2,"index":9}},\
+                {"kind":"receipt","ticket":{"shard":1,"term":2,"sequence":3},"committed":true}]}
+                {"key":"a","revision":"1","int":"0","transaction":"one"}
+                {"key":"b","revision":"57","text":"Zürich\\n","transaction":"two","ttl":"1.500s","onExpiry":[{"collection":"c","key":",\\"ttl\\":\\"","delta":"2"}]}
+                {"keys":2,"sha256":"e7a65c5c2691a4cad5a2653cf5150fba9a8be5a4fb5ebbcaa7e2aeac7f08e5a1"}
+                """);
+        List<ExportedKey> read = new ArrayList<>();
+        ExportFile file = ExportFile.read(path, read::add);
+        assertThat(file.origin()).isEqualTo(ORIGIN);
+        assertThat(file.underWay()).isEqualTo(UNDER_WAY);
+        assertThat(file.sha256()).isEqualTo("e7a65c5c2691a4cad5a2653cf5150fba9a8be5a4fb5ebbcaa7e2aeac7f08e5a1");
+        assertThat(read).isEqualTo(KEYS);
+    }
+
+    @Test
     void aFileThatEndsAnywhereBeforeItsChecksumIsUnfinished() throws IOException {
         for (int length = 0; length < whole.length - 1; length++) {
             assertRefused(Arrays.copyOf(whole, length), ".* is unfinished: .*");
@@ -132,8 +154,8 @@ class ExportFileTest {
         String text = Files.readString(path);
         Files.writeString(path, text.substring(text.indexOf('\n') + 1));
         assertRefused(Files.readAllBytes(path), ".* is not a file that `landfall export --to` wrote.*");
-        Files.writeString(path, text.replace("Export\":3", "Export\":4"));
-        assertRefused(Files.readAllBytes(path), ".* has format 4.* run the version that wrote it");
+        Files.writeString(path, text.replace("Export\":4", "Export\":5"));
+        assertRefused(Files.readAllBytes(path), ".* has format 5.* run the version that wrote it");
     }
 
     private void assertRefused(byte[] content, String pattern) throws IOException {

@@ -16,6 +16,7 @@ import io.landfall.api.Reason;
 import io.landfall.api.RevokeRequest;
 import io.landfall.api.Transaction;
 import io.landfall.client.Draft;
+import io.landfall.client.Expiry;
 import io.landfall.client.Fate;
 import io.landfall.client.Landfall;
 import io.landfall.client.Outcome;
@@ -24,6 +25,7 @@ import io.landfall.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -64,6 +66,17 @@ class ImportOutcomesTest {
             COLLECTIONS.forEach(client::createCollection);
             Random random = new Random(1);
             transfer(client, "early", random);
+            commit(
+                    client,
+                    "reserve",
+                    new Draft()
+                            .put("a", "reserve", 1)
+                            .put("b", "reserve", 1)
+                            .put(
+                                    "b",
+                                    "hold",
+                                    4,
+                                    Expiry.after(Duration.ofDays(1)).add("a", "stock", 4)));
             export(old, "early");
             old.up();
             transfer(client, "late", random);
@@ -106,7 +119,7 @@ class ImportOutcomesTest {
     }
 
     @Test
-    void everyOutcomePartialAndSettingMovesAndNoNameLandsAgain() {
+    void everyOutcomePartialAndSettingMovesAndNoNameLandsAgain() throws IOException {
         importWithEarly("nothing").succeeded();
 
         fates.forEach(
@@ -121,6 +134,7 @@ class ImportOutcomesTest {
         assertThat(open).singleElement().matches(partial -> partial.id().startsWith("torn"));
         assertThat(client.repair(open.getFirst(), tx -> tx.delete("a", "torn"))).isInstanceOf(Outcome.Committed.class);
         assertThat(client.partials()).isEmpty();
+        assertThat(holdsAfterAnExport("whole")).anyMatch(line -> line.contains("onExpiry"));
     }
 
     @Test
@@ -142,6 +156,27 @@ class ImportOutcomesTest {
 
         assertThat(importPrices(fresh).err()).contains("has undone import-", "--again");
         assertThat(client.read("b", "price").getRevision()).isZero();
+    }
+
+    @Test
+    void aHoldThatItsCounterMayHaveTakenBackLosesItsExpiry() throws IOException {
+        assertThat(importWithEarly("b").err()).contains("b/hold would add 4 to a/stock", "nothing was loaded");
+
+        importWithEarly("b", "--allow-missing").succeeded();
+
+        assertThat(holdsAfterAnExport("torn")).isNotEmpty().noneMatch(line -> line.contains("onExpiry"));
+    }
+
+    private List<String> holdsAfterAnExport(String to) throws IOException {
+        export(fresh, to);
+        List<String> lines = new ArrayList<>();
+        for (int node : SURVIVORS) {
+            Path file = rescue.resolve(to + "/" + node + "/b.jsonl");
+            lines.addAll(Files.exists(file) ? Files.readAllLines(file) : List.of());
+        }
+        return lines.stream()
+                .filter(line -> line.startsWith("{\"key\":\"hold\""))
+                .toList();
     }
 
     @Test

@@ -348,8 +348,9 @@ class StoredDataTest {
         long revision = Http.json(lines.getFirst()).get("revision").asLong();
         assertThat(revision).isEqualTo(model.revision());
         List<Entry> entries = new ArrayList<>();
-        for (String line :
-                lines.subList(1, 1 + Http.json(lines.getLast()).get("keys").asInt())) {
+        int keysEnd = 1 + Http.json(lines.getLast()).get("keys").asInt();
+        assertThat(lines.subList(keysEnd, lines.size() - 1)).allMatch(line -> line.startsWith("{\"group\":"));
+        for (String line : lines.subList(1, keysEnd)) {
             Entry.Builder entry = Entry.newBuilder();
             JsonFormat.parser().merge(line, entry);
             entries.add(entry.build());

@@ -4,6 +4,7 @@ import static io.landfall.core.runtime.MemoryAccount.NO_CLIENT;
 
 import io.landfall.core.collection.DueTimers.Due;
 import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.LapseNames;
 import io.landfall.core.model.PartState;
 import io.landfall.core.model.Reason;
 import io.landfall.core.model.Timer;
@@ -137,23 +138,13 @@ final class Lapses {
                 });
     }
 
-    /// It ends in a UUIDv7, so that a retention covers its outcome. The group, the term and a count make it unique.
+    /// It ends in a UUIDv7, so that a retention covers its outcome.
     ///
     /// The ledger refuses such a name if this node's clock is behind by the retention. So names are untimed
     /// for a while after a lapse has had no outcome.
     private Bytes nextName() {
-        long count = submitted++;
-        long origin = (long) context.group() << 38 | (proposals.term() & 0xFF_FFFFL) << 14 | (count >>> 12 & 0x3FFF);
-        long millis = context.wallMillis();
-        String prefix = clock.nowMillis() < untimedUntilMillis ? Timer.ANY_LAPSE_PREFIX : Timer.LAPSE_PREFIX;
-        return Bytes.of(prefix
-                + "%08x-%04x-7%03x-%04x-%012x"
-                        .formatted(
-                                millis >>> 16,
-                                millis & 0xFFFF,
-                                count & 0xFFF,
-                                0x8000 | origin >>> 48,
-                                origin << 16 >>> 16));
+        boolean isTimed = clock.nowMillis() >= untimedUntilMillis;
+        return LapseNames.of(isTimed, context.wallMillis(), context.group(), proposals.term(), submitted++);
     }
 
     private void answered(LapseBatch batch, TransactionOutcome outcome, boolean metNewLock, Job job) {

@@ -8,6 +8,7 @@ import io.landfall.core.model.Reason;
 import io.landfall.core.model.Ticket;
 import io.landfall.core.model.Timer;
 import io.landfall.core.model.TransactionHeader;
+import io.landfall.core.model.Watermark;
 import io.landfall.core.runtime.GroupRows;
 import io.landfall.core.runtime.OfflineReplica;
 import io.landfall.core.runtime.RevisionAges;
@@ -125,6 +126,11 @@ public final class OfflineCollection extends OfflineReplica<CollectionReplica> {
                                 ? new PartState.Dropped(Reason.OVERTAKEN, key, part.body())
                                 : new PartState.Dropped(Reason.UNDONE, Bytes.EMPTY, part.body())));
         return ends;
+    }
+
+    /// They cover the tickets that have ended, and whose receipts are forgotten.
+    public List<Watermark> watermarks() {
+        return List.copyOf(replica.receipts().watermarks());
     }
 
     /// For each recent ticket whose end has reached this copy, whether that was a COMMIT.

@@ -1,30 +1,32 @@
 package io.landfall.core.ledger;
 
 import io.landfall.core.directory.Catalog;
-import io.landfall.core.model.AttemptStamp;
+import io.landfall.core.model.LapseNames;
 import io.landfall.core.model.PartState;
-import io.landfall.core.model.Reason;
 import io.landfall.core.model.Ticket;
 import io.landfall.core.model.TransactionId;
 import io.landfall.core.model.TransactionOutcome;
-import io.landfall.core.model.TransactionOutcome.Share;
+import io.landfall.core.model.Watermark;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /// Makes the exported copies of the ledger's shards agree with those of the collections. Exports have no cut, so any
 /// copy may be ahead of any other.
 ///
 /// Invariant: after [#settle], an outcome calls a part landed exactly if its collection's copy holds it, and every name
-/// that has written to a copy has landed or expired.
+/// that a copy lists as a writer has landed or expired.
 public final class ImportedLedger {
     /// A sorted map that need not fit in memory.
     public interface Table {
@@ -36,16 +38,33 @@ public final class ImportedLedger {
         void forEach(BiConsumer<byte[], byte[]> visitor);
     }
 
-    /// Where the copies disagree.
+    /// What is left of a transaction that lacks parts.
+    public enum Remains {
+        NOTHING,
+        OPEN_PARTIAL,
+        REPAIRED_PARTIAL
+    }
+
+    /// Where the copies disagree, or cannot say.
     public interface Gaps {
-        /// It has landed, and these collections' copies lack its parts. It is now a partial, or else undone.
-        void lacksParts(TransactionId id, List<Integer> collections, boolean isPartial);
+        /// It has landed, and these collections' copies lack its parts. There are none if nothing says where it landed.
+        void lacksParts(TransactionId id, List<Integer> collections, Remains remains);
+
+        /// It may have been confirmed, but no copy has its outcome or a write of it. It is now undone.
+        void lacksOutcome(TransactionId id);
+
+        /// The ledger lags and this collection has pruned changes, so some of its writers may be known to neither.
+        void lacksNames(int collection);
 
         /// It has landed in these collections, and no ledger says whether it had more. If not whole, it is a partial.
         boolean isWhole(TransactionId id, List<Integer> collections);
+
+        /// It has ended in these collections, which have forgotten how.
+        boolean hasLanded(TransactionId id, List<Integer> collections);
     }
 
-    private static final PartState MISSING = new PartState.Dropped(Reason.UNDONE, Bytes.EMPTY, new byte[0]);
+    /// Some transaction is in the copy of one collection, and missing from that of another.
+    public record Tear(int landedIn, int missingFrom) {}
 
     private record Landing(int attempt, int collection, long revision) {}
 
@@ -53,18 +72,21 @@ public final class ImportedLedger {
     /// By name, its [Landing]s.
     private final Table landings;
     /// By shard.
-    private final long[] horizonsMillis;
+    private final Map<Integer, Long> horizonsMillis = new HashMap<>();
+    private final int shards;
     private final Map<TransactionId, BeginRecord> begun = new LinkedHashMap<>();
     private final Map<TransactionId, Ticket> tickets = new HashMap<>();
     private final Map<Ticket, Map<Integer, PartState>> standings = new HashMap<>();
     /// By collection. Its copy has every revision up to this one, but may not know who wrote them.
     private final Map<Integer, Long> unlistedThrough = new HashMap<>();
+    /// For each collection that has a copy, the tickets whose receipts that copy has forgotten.
+    private final Map<Integer, List<Watermark>> watermarks = new HashMap<>();
 
     /// Both tables must be empty.
     public ImportedLedger(int shards, Table rows, Table landings) {
         this.rows = new ImportedRows(rows);
         this.landings = landings;
-        horizonsMillis = new long[shards + 1];
+        this.shards = shards;
     }
 
     /// A page of [OfflineShard#pages].
@@ -73,11 +95,17 @@ public final class ImportedLedger {
     }
 
     public void setHorizon(int shard, long millis) {
-        horizonsMillis[shard] = millis;
+        horizonsMillis.put(shard, millis);
     }
 
+    /// All shards have one retention, so one that has no copy takes the latest of the others'.
     public long horizonMillis(int shard) {
-        return horizonsMillis[shard];
+        Long own = horizonsMillis.get(shard);
+        return own != null ? own : horizonsMillis.values().stream().reduce(0L, Math::max);
+    }
+
+    public void addCollection(int collection, List<Watermark> forgotten) {
+        watermarks.put(collection, forgotten);
     }
 
     /// @param encoded as [OfflineShard#encode] gives it
@@ -155,9 +183,17 @@ public final class ImportedLedger {
         return rows.outcome(id);
     }
 
-    /// Call once, when everything has been added. Names come in order, so a partial is recorded before its repair.
-    public void settle(Gaps gaps) {
-        rows.forEachLanded((id, outcome) -> takeBackMissingParts(id, outcome, gaps));
+    /// Whether it is a lapse of which no copy can hold a part. If that is left out, its timers lapse again, once.
+    public boolean canLapseAgain(TransactionId id) {
+        Collection<Integer> collections =
+                begun.get(id) instanceof BeginRecord begin ? begin.collections() : prunedCollections();
+        return LapseNames.homeOf(id.name()).isPresent()
+                && landedParts(id).isEmpty()
+                && collections.stream().noneMatch(collection -> mayHavePruned(collection, id));
+    }
+
+    /// Call once, when everything has been added.
+    public Set<Tear> settle(Gaps gaps) {
         for (TransactionId id : begun.keySet()) {
             standingsOf(id).forEach((collection, state) -> {
                 if (state instanceof PartState.Committed(long revision)) {
@@ -165,97 +201,56 @@ public final class ImportedLedger {
                 }
             });
         }
+        return new ImportedOutcomes(this, rows, begun, gaps).settle();
+    }
+
+    /// Empty unless it is a lapse of a collection that has a copy.
+    List<Integer> homeOfLapse(TransactionId id) {
+        return LapseNames.homeOf(id.name()).stream()
+                .filter(this::hasCopy)
+                .boxed()
+                .toList();
+    }
+
+    void forEachWriter(Consumer<TransactionId> visitor) {
         landings.forEach((name, stored) -> decode(stored).stream()
                 .map(landing -> new TransactionId(new Bytes(name), landing.attempt))
                 .distinct()
-                .forEach(id -> recordLanding(id, gaps)));
-        begun.forEach((id, begin) -> {
-            if (rows.outcome(id) == null) {
-                rows.record(id, loss(Reason.INTERRUPTED, begin.collections()).stamped(begin.stamp()), begin);
-            }
-        });
+                .forEach(visitor));
     }
 
-    private void takeBackMissingParts(TransactionId id, TransactionOutcome recorded, Gaps gaps) {
-        Map<Integer, PartState> held = landedParts(id);
-        List<Integer> lacking = new ArrayList<>();
-        List<Share> parts = new ArrayList<>();
-        for (Share part : recorded.parts()) {
-            int collection = part.collection();
-            if (part.partState() instanceof PartState.Committed(long revision)
-                    && revision > unlistedThrough.getOrDefault(collection, 0L)
-                    && !held.containsKey(collection)) {
-                lacking.add(collection);
-                parts.add(new Share(collection, standingsOf(id).getOrDefault(collection, MISSING)));
-            } else {
-                parts.add(part);
-            }
-        }
-        if (!lacking.isEmpty()) {
-            rows.record(id, outcomeOf(id, parts, lacking, gaps).stamped(recorded.stamp()), null);
-        }
-    }
-
-    private void recordLanding(TransactionId id, Gaps gaps) {
-        TransactionOutcome recorded = rows.outcome(id);
-        BeginRecord begin = begun.get(id);
-        if (begin != null) {
-            rows.record(id, outcomeIn(begin.collections(), id, gaps).stamped(begin.stamp()), begin);
-        } else if (recorded != null && !recorded.landed()) {
-            // The end of the shard's log never committed.
-            rows.record(id, outcomeIn(collectionsOf(recorded.parts()), id, gaps).stamped(recorded.stamp()), null);
-        } else if (recorded == null && !hasExpired(id)) {
-            List<Integer> collections = List.copyOf(landedParts(id).keySet());
-            var kind =
-                    gaps.isWhole(id, collections) ? TransactionOutcome.Kind.COMMITTED : TransactionOutcome.Kind.PARTIAL;
-            List<Share> parts = outcomeIn(collections, id, gaps).parts();
-            rows.record(id, new TransactionOutcome(kind, Reason.NONE, 0, parts, AttemptStamp.NONE), null);
-        }
-    }
-
-    private TransactionOutcome outcomeIn(List<Integer> collections, TransactionId id, Gaps gaps) {
-        Map<Integer, PartState> known = new HashMap<>(standingsOf(id));
-        known.putAll(landedParts(id));
-        List<Share> parts = collections.stream()
-                .map(collection -> new Share(collection, known.getOrDefault(collection, MISSING)))
-                .toList();
-        List<Integer> lacking = collections.stream()
-                .filter(collection -> !known.containsKey(collection))
-                .toList();
-        return outcomeOf(id, parts, lacking, gaps);
-    }
-
-    private static TransactionOutcome outcomeOf(TransactionId id, List<Share> parts, List<Integer> lacking, Gaps gaps) {
-        TransactionOutcome outcome = TransactionOutcome.of(parts);
-        if (lacking.isEmpty()) {
-            return outcome;
-        }
-        gaps.lacksParts(id, lacking, outcome.landed());
-        return outcome.landed() ? outcome : loss(Reason.UNDONE, collectionsOf(parts));
-    }
-
-    private static TransactionOutcome loss(Reason reason, List<Integer> collections) {
-        return TransactionOutcome.lost(
-                reason,
-                collections.stream()
-                        .map(collection -> new Share(collection, PartState.absent()))
-                        .toList());
-    }
-
-    private static List<Integer> collectionsOf(List<Share> parts) {
-        return parts.stream().map(Share::collection).toList();
-    }
-
-    private Map<Integer, PartState> standingsOf(TransactionId id) {
+    Map<Integer, PartState> standingsOf(TransactionId id) {
         return tickets.get(id) instanceof Ticket ticket ? standings.getOrDefault(ticket, Map.of()) : Map.of();
     }
 
-    private boolean hasExpired(TransactionId id) {
-        return IdKeys.millis(IdKeys.of(id.name())) < horizonsMillis[Catalog.shardOf(id.name(), shards())];
+    long unlistedThrough(int collection) {
+        return unlistedThrough.getOrDefault(collection, 0L);
     }
 
-    private int shards() {
-        return horizonsMillis.length - 1;
+    Set<Integer> prunedCollections() {
+        return unlistedThrough.keySet();
+    }
+
+    boolean hasCopy(int collection) {
+        return watermarks.containsKey(collection);
+    }
+
+    /// Whether its part may have ended in that copy and left no trace. A watermark also covers tickets with no part
+    /// there.
+    boolean mayHaveForgotten(int collection, TransactionId id) {
+        return tickets.get(id) instanceof Ticket ticket
+                ? watermarks.getOrDefault(collection, List.of()).stream()
+                        .anyMatch(each -> each.floor().shard() == ticket.shard() && each.covers(ticket))
+                : unlistedThrough(collection) > 0;
+    }
+
+    /// Whether that copy may hold writes of it that it does not list.
+    boolean mayHavePruned(int collection, TransactionId id) {
+        return unlistedThrough(collection) > 0 && mayHaveForgotten(collection, id);
+    }
+
+    boolean hasExpired(TransactionId id) {
+        return IdKeys.millis(IdKeys.of(id.name())) < horizonMillis(Catalog.shardOf(id.name(), shards));
     }
 
     /// The highest that any row names.
@@ -265,6 +260,6 @@ public final class ImportedLedger {
 
     /// Gives the same rows in the same order each time.
     public void read(RestoredLedger.Rows out) {
-        rows.read(shards(), out);
+        rows.read(shards, out);
     }
 }

@@ -45,6 +45,19 @@ final class ImportedRows {
         });
     }
 
+    /// 0 if none has landed.
+    int landedAttempt(Bytes name) {
+        IdRow row = get(IdKeys.of(name));
+        return row.outcome != null && row.outcome.landed() ? 1 : row.landedAttempt;
+    }
+
+    /// For an outcome that differs from the recorded one only in its revisions.
+    void renumber(TransactionId id, TransactionOutcome outcome) {
+        IdRow own = get(IdKeys.of(id.bytes()));
+        own.outcome = outcome;
+        put(own);
+    }
+
     /// Keeps the name's row true to it, and the row of the partial that it repairs.
     void record(TransactionId id, TransactionOutcome outcome, @Nullable BeginRecord begin) {
         IdRow name = get(IdKeys.of(id.name()));
@@ -57,7 +70,7 @@ final class ImportedRows {
         }
         if (outcome.landed() || hadLanded) {
             name.landedAttempt = outcome.landed() && id.attempt() > 1 ? id.attempt() : 0;
-            name.closure = isPartial(own) ? Closure.open() : null;
+            name.closure = isPartial(own) ? closureBy(id.repairName()) : null;
             name.declined = null;
         }
         if (!outcome.landed() && id.attempt() > 1) {
@@ -66,12 +79,31 @@ final class ImportedRows {
         put(own);
         put(name);
         if (outcome.landed() != hadLanded && id.repairedName() instanceof Bytes repairedName) {
-            IdRow repaired = get(IdKeys.of(repairedName));
-            if (repaired.closure != null) {
-                repaired.closure = hadLanded ? Closure.open() : new Closure.Repaired(id.attempt());
-                put(repaired);
+            close(repairedName, closureBy(id.name()));
+        }
+    }
+
+    private Closure closureBy(Bytes repairName) {
+        int attempt = landedAttempt(repairName);
+        return attempt == 0 ? Closure.open() : new Closure.Repaired(attempt);
+    }
+
+    /// A retention may have left only the lasting copies of a closed partial's rows.
+    private void close(Bytes name, Closure closure) {
+        IdRow row = fromLastingCopy(name);
+        if (row.closure != null) {
+            row.closure = closure;
+            put(row);
+            if (row.landedAttempt > 1) {
+                put(fromLastingCopy(new TransactionId(name, row.landedAttempt).bytes()));
             }
         }
+    }
+
+    private IdRow fromLastingCopy(Bytes id) {
+        Bytes key = IdKeys.of(id);
+        byte[] copy = table.get(IdKeys.lasting(key).array());
+        return copy == null || table.get(key.array()) != null ? get(key) : IdRow.of(key, copy);
     }
 
     /// With the indexes of the partials, which are numbered afresh.

@@ -2,9 +2,11 @@ package io.landfall.core.ledger;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.core.model.CallOrigin;
 import io.landfall.core.model.Closure;
+import io.landfall.core.model.LapseNames;
 import io.landfall.core.model.PartState;
 import io.landfall.core.model.Reason;
 import io.landfall.core.model.Ticket;
@@ -13,6 +15,7 @@ import io.landfall.core.model.TransactionId;
 import io.landfall.core.model.TransactionOutcome;
 import io.landfall.core.model.TransactionOutcome.Kind;
 import io.landfall.core.model.TransactionOutcome.Share;
+import io.landfall.core.model.Watermark;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
@@ -27,14 +30,21 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/// Draws a history with later attempts, timed names, partials and repairs. The ledger's copy and each collection's end
-/// at a step of their own.
+/// Draws a history with later attempts, timed names, parts that only check, lapses, partials and repairs. The ledger's
+/// copy and each collection's end at a step of their own, and a collection may have pruned changes, forgotten receipts,
+/// or
+/// a last part that is only staged. The operator knows the history.
 class ImportedLedgerTest implements ImportedLedger.Gaps {
     private static final List<Integer> COLLECTIONS = List.of(2, 3, 4);
     private static final int STEPS = 30;
+    private static final long JUMP = 1000;
+    private static final PartState OVERTAKEN = new PartState.Dropped(Reason.OVERTAKEN, Bytes.EMPTY, new byte[0]);
+    private static final TransactionId EXPIRED = new TransactionId(Bytes.of("01900000-0000-7000-8000-000000000000"), 1);
+    private static final long LATE_MILLIS = 1L << 44;
 
     private record Step(TransactionId id, TransactionOutcome outcome) {}
 
@@ -58,13 +68,21 @@ class ImportedLedgerTest implements ImportedLedger.Gaps {
     }
 
     private final ImportedLedger ledger = new ImportedLedger(1, new InMemory(), new InMemory());
-    private final Map<TransactionId, List<Integer>> held = new HashMap<>();
+    /// The revisions of the writes that the copies hold, by collection.
+    private final Map<TransactionId, Map<Integer, Long>> held = new HashMap<>();
+    private final Map<Integer, Integer> prunedThrough = new HashMap<>();
+    private final Map<TransactionId, TransactionOutcome> truth = new HashMap<>();
+    /// No answer of the operator's could be true of all their parts.
+    private final Set<TransactionId> guessed = new HashSet<>();
+    private final Set<TransactionId> inLedger = new HashSet<>();
+    private final Set<Integer> lackingNames = new HashSet<>();
+    private Set<ImportedLedger.Tear> tears = Set.of();
     private final Set<TransactionId> reported = new HashSet<>();
     private final Map<Bytes, IdRow> loaded = new HashMap<>();
     private final Set<String> listedOpen = new HashSet<>();
 
     static IntStream seeds() {
-        return IntStream.range(0, 300);
+        return IntStream.range(0, 1000);
     }
 
     @ParameterizedTest
@@ -72,10 +90,101 @@ class ImportedLedgerTest implements ImportedLedger.Gaps {
     void everyOutcomeAgreesWithTheCollectionsAndEveryChangeToOneIsReported(int seed) {
         Random random = new Random(seed);
         List<Step> history = draw(random);
-        exportLedger(history, random.nextInt(STEPS));
-        COLLECTIONS.forEach(each -> exportCollection(each, history.subList(0, random.nextInt(STEPS + 1))));
+        history.forEach(step -> truth.put(step.id, step.outcome));
+        int recorded = random.nextInt(STEPS);
+        exportLedger(history, recorded, Math.min(STEPS, recorded + random.nextInt(1, 5)));
+        COLLECTIONS.forEach(each -> exportCollection(each, history.subList(0, random.nextInt(STEPS + 1)), random));
 
-        ledger.settle(this);
+        settle();
+
+        history.forEach(this::judge);
+    }
+
+    @Test
+    void aLapseCanRunAgainUnlessACopyMayHavePrunedIt() {
+        var lapse = new TransactionId(Bytes.of("expiry-timed-01900000-0000-7005-8000-008000004000"), 1);
+        assertThat(LapseNames.of(true, 0x0190_0000_0000L, 2, 1, 5)).isEqualTo(lapse.name());
+        ledger.addTicket(lapse, new Ticket(1, 1, 5));
+        ledger.addWriters(
+                3, new Decoder(new Encoder().number(9).bytes(Bytes.EMPTY).toArray()));
+
+        ledger.addCollection(3, List.of(new Watermark(new Ticket(1, 1, 5), Set.of())));
+        assertThat(ledger.canLapseAgain(lapse)).isTrue();
+        ledger.addCollection(3, List.of(new Watermark(new Ticket(1, 1, 6), Set.of())));
+        assertThat(ledger.canLapseAgain(lapse)).isFalse();
+    }
+
+    @Test
+    void aShardWithNoCopyTakesTheLatestHorizon() {
+        var three = new ImportedLedger(3, new InMemory(), new InMemory());
+        three.setHorizon(1, 700);
+        three.setHorizon(3, 500);
+
+        assertThat(IntStream.rangeClosed(1, 3).mapToLong(three::horizonMillis)).containsExactly(700L, 700L, 500L);
+    }
+
+    @Test
+    void anExpiredPartialOpensAgainIfItsRepairIsMissing() {
+        IdRow partial = new IdRow(IdKeys.lasting(IdKeys.of(EXPIRED.name())));
+        partial.outcome =
+                TransactionOutcome.of(List.of(new Share(2, new PartState.Committed(1)), new Share(3, OVERTAKEN)));
+        partial.closure = new Closure.Repaired(1);
+        IdRow repair = new IdRow(EXPIRED.repairName());
+        repair.outcome = TransactionOutcome.of(List.of(new Share(3, new PartState.Committed(1))));
+        ledger.addRows(new Decoder(new Encoder()
+                .bytes(partial.key)
+                .array(partial.encode())
+                .bytes(repair.key)
+                .array(repair.encode())
+                .toArray()));
+        ledger.addLanding(EXPIRED, 2, 1);
+        ledger.setHorizon(1, LATE_MILLIS);
+
+        settle();
+
+        assertThat(listedOpen).containsExactly(EXPIRED.toString());
+        assertThat(row(loaded, EXPIRED.name()).closure).isEqualTo(Closure.open());
+    }
+
+    /// Expected to fail: "A lagging copy tears names that have expired" in docs/known-issues.md.
+    @Test
+    void anExpiredNameIsStillTornInSilence() {
+        ledger.setHorizon(1, LATE_MILLIS);
+        COLLECTIONS.forEach(each -> ledger.addCollection(each, List.of()));
+        // It landed in 3 too, after the end of that copy.
+        ledger.addLanding(EXPIRED, 2, 1);
+
+        settle();
+
+        assertThatThrownBy(() -> assertThat(reported).contains(EXPIRED)).isInstanceOf(AssertionError.class);
+    }
+
+    /// Expected to fail: "A name that no copy remembers can land again" in docs/known-issues.md.
+    @Test
+    void aPrunedNameThatTheLedgerLacksIsStillFree() {
+        ledger.addCollection(2, List.of());
+        // "pay" wrote revision 1.
+        ledger.addWriters(
+                2,
+                new Decoder(new Encoder()
+                        .number(1)
+                        .bytes(Bytes.EMPTY)
+                        .number(2)
+                        .bytes(Bytes.of("later"))
+                        .toArray()));
+        truth.put(
+                new TransactionId(Bytes.of("later"), 1),
+                TransactionOutcome.of(List.of(new Share(2, new PartState.Committed(2)))));
+
+        settle();
+
+        assertThat(lackingNames).containsExactly(2);
+        assertThatThrownBy(() -> assertThat(loaded).containsKey(Bytes.of("pay")))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    private void settle() {
+        tears = ledger.settle(this);
         ledger.read((_, key, row) -> {
             if (key[0] == 0) {
                 listedOpen.add(new Bytes(key).toString().substring(1));
@@ -83,19 +192,24 @@ class ImportedLedgerTest implements ImportedLedger.Gaps {
                 loaded.put(new Bytes(key), IdRow.of(new Bytes(key), row));
             }
         });
-
-        history.forEach(this::judge);
     }
 
     private void judge(Step step) {
         TransactionId id = step.id;
         TransactionOutcome outcome = row(loaded, id.bytes()).outcome;
         IdRow name = row(loaded, id.name());
-        if (outcome == null) {
-            assertThat(held).doesNotContainKey(id);
+        Map<Integer, Long> writes = held.getOrDefault(id, Map.of());
+        TransactionOutcome repair = row(loaded, id.repairName()).outcome;
+        boolean isRepaired = repair != null && repair.landed();
+        if (isRepaired) {
+            assertThat(name.closure).as("%s", id).isEqualTo(new Closure.Repaired(1));
+        }
+        if (outcome == null || outcome.parts().isEmpty()) {
+            writes.forEach((collection, revision) ->
+                    assertThat(isPruned(collection, revision)).isTrue());
             return;
         }
-        assertThat(landedIn(outcome)).as("%s", id).isEqualTo(held.getOrDefault(id, List.of()));
+        judgeParts(step, outcome, writes);
         assertThat(name.landedAttempt).isEqualTo(outcome.landed() && id.attempt() > 1 ? id.attempt() : 0);
         if (!reported.contains(id) && outcome.reason() != Reason.INTERRUPTED) {
             assertThat(outcome.kind()).isEqualTo(step.outcome.kind());
@@ -109,12 +223,43 @@ class ImportedLedgerTest implements ImportedLedger.Gaps {
         if (outcome.kind() == Kind.PARTIAL) {
             assertThat(requireNonNull(loaded.get(IdKeys.lasting(name.key))).closure)
                     .isEqualTo(name.closure);
-            if (!held.containsKey(new TransactionId(id.repairName(), 1))) {
-                assertThat(name.closure).isEqualTo(Closure.open());
-            } else if (!reported.contains(id)) {
-                assertThat(name.closure).isEqualTo(new Closure.Repaired(1));
+            assertThat(name.closure).isEqualTo(isRepaired ? new Closure.Repaired(1) : Closure.open());
+        }
+    }
+
+    private void judgeParts(Step step, TransactionOutcome outcome, Map<Integer, Long> writes) {
+        TransactionId id = step.id;
+        if (!outcome.landed() && outcome.reason() != Reason.UNDONE) {
+            assertThat(writes).as("the writes of %s, which may be retried", id).isEmpty();
+        }
+        if (guessed.contains(id)) {
+            return;
+        }
+        writes.forEach((collection, revision) -> {
+            // Only the ledger can tell of a part that has been pruned.
+            if (inLedger.contains(id) || !isPruned(collection, revision)) {
+                assertThat(landedIn(outcome)).as("%s", id).contains(collection);
+            }
+        });
+        for (Share part : outcome.parts()) {
+            if (part.partState() instanceof PartState.Committed(long revision)) {
+                Long written = writes.get(part.collection());
+                if (written == null) {
+                    assertThat(revision).isZero();
+                    assertThat(step.outcome.parts()).contains(part);
+                } else if (revision != 0 || !isPruned(part.collection(), written)) {
+                    assertThat(revision).as("%s", id).isEqualTo(written);
+                }
             }
         }
+        LapseNames.homeOf(id.name()).stream()
+                .filter(home -> !writes.containsKey(home))
+                .forEach(home -> writes.keySet()
+                        .forEach(counter -> assertThat(tears).contains(new ImportedLedger.Tear(counter, home))));
+    }
+
+    private boolean isPruned(int collection, long revision) {
+        return revision <= prunedThrough.getOrDefault(collection, 0);
     }
 
     private static List<Step> draw(Random random) {
@@ -122,15 +267,21 @@ class ImportedLedgerTest implements ImportedLedger.Gaps {
         for (int revision = 1; revision <= STEPS; revision++) {
             String name = (random.nextBoolean() ? "name-%d" : "01900000-0000-7000-8000-%012d").formatted(revision);
             boolean repairs = revision > 1 && history.getLast().outcome.kind() == Kind.PARTIAL && random.nextBoolean();
+            boolean lapses = !repairs && random.nextInt(5) == 0;
+            int first = random.nextInt(COLLECTIONS.size());
             TransactionId id = repairs
                     ? new TransactionId(history.getLast().id.repairName(), 1)
-                    : new TransactionId(Bytes.of(name), random.nextInt(1, 3));
-            int first = random.nextInt(COLLECTIONS.size());
+                    : lapses
+                            ? new TransactionId(
+                                    LapseNames.of(
+                                            random.nextBoolean(), LATE_MILLIS, COLLECTIONS.get(first), 1, revision),
+                                    1)
+                            : new TransactionId(Bytes.of(name), random.nextInt(1, 3));
             List<Share> parts = new ArrayList<>();
             for (int collection : COLLECTIONS.subList(first, random.nextInt(first, COLLECTIONS.size()) + 1)) {
-                PartState state = parts.isEmpty() || random.nextBoolean()
+                PartState state = parts.isEmpty() || lapses || random.nextInt(3) == 0
                         ? new PartState.Committed(revision)
-                        : new PartState.Dropped(Reason.OVERTAKEN, Bytes.EMPTY, new byte[0]);
+                        : random.nextInt(3) == 0 ? new PartState.Committed(0) : OVERTAKEN;
                 parts.add(new Share(collection, state));
             }
             history.add(new Step(id, TransactionOutcome.of(parts)));
@@ -138,8 +289,9 @@ class ImportedLedgerTest implements ImportedLedger.Gaps {
         return history;
     }
 
-    /// The step after those that it has recorded has begun.
-    private void exportLedger(List<Step> history, int recorded) {
+    /// The steps from `recorded` up to `begun` are open.
+    private void exportLedger(List<Step> history, int recorded, int begun) {
+        history.subList(0, begun).forEach(step -> inLedger.add(step.id));
         Map<Bytes, IdRow> rows = new HashMap<>();
         for (Step step : history.subList(0, recorded)) {
             row(rows, step.id.bytes()).outcome = step.outcome;
@@ -158,19 +310,51 @@ class ImportedLedgerTest implements ImportedLedger.Gaps {
             }
         });
         ledger.addRows(new Decoder(page.toArray()));
-        Step open = history.get(recorded);
-        List<Integer> collections =
-                open.outcome.parts().stream().map(Share::collection).toList();
-        var begin = new BeginRecord(new TransactionHeader(open.id, 1, 1, 1), collections, CallOrigin.NONE, 1);
-        ledger.addBegin(new Ticket(1, 1, recorded), OfflineShard.encode(begin));
+        for (int i = recorded; i < begun; i++) {
+            Step open = history.get(i);
+            List<Integer> collections =
+                    open.outcome.parts().stream().map(Share::collection).toList();
+            var header = new TransactionHeader(
+                    open.id, 1, 1, LapseNames.homeOf(open.id.name()).isPresent() ? TransactionHeader.ATOMIC : 1);
+            ledger.addBegin(
+                    new Ticket(1, 1, i), OfflineShard.encode(new BeginRecord(header, collections, CallOrigin.NONE, 1)));
+        }
     }
 
-    private void exportCollection(int collection, List<Step> steps) {
+    private void exportCollection(int collection, List<Step> steps, Random random) {
+        int ended = Math.max(0, steps.size() - random.nextInt(2));
+        int forgotten = random.nextInt(ended + 1);
+        int pruned = random.nextBoolean() ? 0 : random.nextInt(ended + 1);
+        prunedThrough.put(collection, pruned);
+        // Another shard's watermark says nothing of these tickets.
+        ledger.addCollection(
+                collection,
+                List.of(
+                        new Watermark(new Ticket(1, 1, forgotten), Set.of()),
+                        new Watermark(new Ticket(2, 1, STEPS), Set.of())));
         Encoder page = new Encoder();
+        if (pruned > 0) {
+            page.number(pruned).bytes(Bytes.EMPTY);
+        }
         for (int i = 0; i < steps.size(); i++) {
-            if (landedIn(steps.get(i).outcome).contains(collection)) {
-                page.number(i + 1L).bytes(steps.get(i).id.bytes());
-                held.computeIfAbsent(steps.get(i).id, _ -> new ArrayList<>()).add(collection);
+            Step step = steps.get(i);
+            for (Share part : step.outcome.parts()) {
+                if (part.collection() != collection) {
+                    continue;
+                }
+                long revision = part.partState() instanceof PartState.Committed(long own) ? own : 0;
+                if (revision > 0 && i == ended) {
+                    revision += JUMP;
+                    ledger.addLanding(step.id, collection, revision);
+                } else if (i >= forgotten) {
+                    ledger.addStanding(new Ticket(1, 1, i), collection, part.partState());
+                }
+                if (revision > pruned && i < ended) {
+                    page.number(revision).bytes(step.id.bytes());
+                }
+                if (revision > 0) {
+                    held.computeIfAbsent(step.id, _ -> new TreeMap<>()).put(collection, revision);
+                }
             }
         }
         ledger.addWriters(collection, new Decoder(page.toArray()));
@@ -188,13 +372,33 @@ class ImportedLedgerTest implements ImportedLedger.Gaps {
     }
 
     @Override
-    public void lacksParts(TransactionId id, List<Integer> collections, boolean isPartial) {
+    public void lacksParts(TransactionId id, List<Integer> collections, ImportedLedger.Remains remains) {
         reported.add(id);
+    }
+
+    @Override
+    public void lacksOutcome(TransactionId id) {
+        reported.add(id);
+    }
+
+    @Override
+    public void lacksNames(int collection) {
+        lackingNames.add(collection);
+    }
+
+    @Override
+    public boolean hasLanded(TransactionId id, List<Integer> collections) {
+        reported.add(id);
+        List<Integer> landed = landedIn(requireNonNull(truth.get(id)));
+        if (!landed.containsAll(collections) && collections.stream().anyMatch(landed::contains)) {
+            guessed.add(id);
+        }
+        return landed.containsAll(collections);
     }
 
     @Override
     public boolean isWhole(TransactionId id, List<Integer> collections) {
         reported.add(id);
-        return reported.size() % 2 == 0;
+        return requireNonNull(truth.get(id)).parts().size() == collections.size();
     }
 }

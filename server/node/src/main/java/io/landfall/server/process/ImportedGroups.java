@@ -7,16 +7,19 @@ import com.google.protobuf.util.Durations;
 import io.landfall.api.Entry;
 import io.landfall.core.collection.CollectionRecords;
 import io.landfall.core.ledger.ImportedLedger;
+import io.landfall.core.ledger.ImportedLedger.Remains;
 import io.landfall.core.model.KeyState;
 import io.landfall.core.model.Timer;
 import io.landfall.core.model.TransactionId;
 import io.landfall.core.model.TransactionOutcome;
 import io.landfall.core.model.Value;
+import io.landfall.core.model.Watermark;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
 import io.landfall.server.process.UnderWay.Staged;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +33,13 @@ import java.util.function.ToIntFunction;
 public final class ImportedGroups implements AutoCloseable {
     /// As [ImportedLedger.Gaps], with IDs as clients write them.
     public interface Gaps {
-        void lacksParts(String id, List<Integer> collections, boolean isPartial);
+        void lacksParts(String id, List<Integer> collections, boolean isPartial, boolean isRepaired);
+
+        void lacksOutcome(String id);
+
+        void lacksNames(int collection);
+
+        boolean hasLanded(String id, List<Integer> collections);
 
         boolean isWhole(String id, List<Integer> collections);
     }
@@ -46,6 +55,8 @@ public final class ImportedGroups implements AutoCloseable {
     private final Map<Integer, UnderWay.Group> shardEnds = new HashMap<>();
     private final Map<Integer, Long> revisions = new HashMap<>();
     private final Map<Integer, Map<String, Long>> stagedRevisions = new HashMap<>();
+
+    private Set<ImportedLedger.Tear> tears = Set.of();
 
     public ImportedGroups(int shards) throws IOException {
         scratch = new ScratchLedger(shards);
@@ -80,13 +91,17 @@ public final class ImportedGroups implements AutoCloseable {
     /// Takes in a collection's parts, and tells their judge what only the rows and changes of other folders show.
     public void addCopy(List<UnderWay> copy, StagedVerdicts judge) {
         int group = StagedVerdicts.groupOf(copy);
+        List<Watermark> watermarks = new ArrayList<>();
         for (UnderWay fact : copy) {
-            if (fact instanceof UnderWay.Standing part) {
+            if (fact instanceof UnderWay.Forgotten forgotten) {
+                watermarks.add(forgotten.decoded());
+            } else if (fact instanceof UnderWay.Standing part) {
                 ledger.addStanding(part.ticket(), group, part.decoded());
             } else if (fact instanceof Staged part) {
                 testify(part, group, judge);
             }
         }
+        ledger.addCollection(group, watermarks);
     }
 
     private void testify(Staged part, int group, StagedVerdicts judge) {
@@ -102,6 +117,15 @@ public final class ImportedGroups implements AutoCloseable {
             judge.ruleOut(part.ticket());
         } else if (!landedIn.isEmpty()) {
             judge.consider(List.of(new UnderWay.Receipt(part.ticket(), true)));
+        }
+    }
+
+    /// No application has a record of a lapse, and half of one gives a hold back twice or never.
+    public void judgeLapses(List<UnderWay> copy, StagedVerdicts judge) {
+        for (UnderWay fact : copy) {
+            if (fact instanceof Staged part && ledger.canLapseAgain(part.parsedId())) {
+                judge.dispenseWith(part.ticket());
+            }
         }
     }
 
@@ -131,10 +155,26 @@ public final class ImportedGroups implements AutoCloseable {
     }
 
     public void settle(Gaps gaps) {
-        ledger.settle(new ImportedLedger.Gaps() {
+        tears = ledger.settle(new ImportedLedger.Gaps() {
             @Override
-            public void lacksParts(TransactionId id, List<Integer> collections, boolean isPartial) {
-                gaps.lacksParts(id.toString(), collections, isPartial);
+            public void lacksParts(TransactionId id, List<Integer> collections, Remains remains) {
+                gaps.lacksParts(
+                        id.toString(), collections, remains != Remains.NOTHING, remains == Remains.REPAIRED_PARTIAL);
+            }
+
+            @Override
+            public void lacksOutcome(TransactionId id) {
+                gaps.lacksOutcome(id.toString());
+            }
+
+            @Override
+            public void lacksNames(int collection) {
+                gaps.lacksNames(collection);
+            }
+
+            @Override
+            public boolean hasLanded(TransactionId id, List<Integer> collections) {
+                return gaps.hasLanded(id.toString(), collections);
             }
 
             @Override
@@ -142,6 +182,13 @@ public final class ImportedGroups implements AutoCloseable {
                 return gaps.isWhole(id.toString(), collections);
             }
         });
+    }
+
+    /// Whether the counter's collection has a transaction that the hold's lacks. That may have given the hold back, and
+    /// no
+    /// copy says which keys it deleted.
+    public boolean mayHaveGivenBack(int holdGroup, int counterGroup) {
+        return tears.contains(new ImportedLedger.Tear(counterGroup, holdGroup));
     }
 
     /// The highest that any outcome names.

@@ -42,6 +42,7 @@ public final class StagedVerdicts {
     private final Set<Ticket> refused = new HashSet<>();
     private final Map<Ticket, Set<Integer>> stagedIn = new HashMap<>();
     private final Set<Ticket> ruledOut = new HashSet<>();
+    private final Set<Ticket> dispensable = new HashSet<>();
     /// By name. It runs again only after a loss, or if its BEGIN was lost, so only its last ticket can land.
     private final Map<Bytes, Ticket> lastTickets = new HashMap<>();
     private final Map<Ticket, LedgerView> ledger = new HashMap<>();
@@ -56,7 +57,13 @@ public final class StagedVerdicts {
                 case Begun begun -> consider(begun.ticket(), begun.shard(), fact);
                 case Ended ended -> consider(ended.ticket(), ended.shard(), fact);
                 case Unknown unknown -> consider(unknown.ticket(), unknown.shard(), fact);
-                case Receipt _, Staged _, Standing _, UnderWay.Binding _, UnderWay.Horizon _, UnderWay.Directory _ -> {}
+                case Receipt _,
+                        Staged _,
+                        Standing _,
+                        UnderWay.Forgotten _,
+                        UnderWay.Binding _,
+                        UnderWay.Horizon _,
+                        UnderWay.Directory _ -> {}
             }
         }
     }
@@ -84,6 +91,11 @@ public final class StagedVerdicts {
     /// The collections show that something has taken the place of this ticket's staged parts.
     public void ruleOut(Ticket ticket) {
         ruledOut.add(ticket);
+    }
+
+    /// Nothing is lost without this ticket, so it is left out where another would be in doubt.
+    public void dispenseWith(Ticket ticket) {
+        dispensable.add(ticket);
     }
 
     /// -1 for a file of format 1.
@@ -171,15 +183,16 @@ public final class StagedVerdicts {
         if (!part.atomic() || refused.contains(ticket)) {
             return Verdict.LEFT_OUT;
         }
+        Verdict unsettled = dispensable.contains(ticket) ? Verdict.LEFT_OUT : Verdict.IN_DOUBT;
         if (view == null) {
-            return Verdict.IN_DOUBT;
+            return unsettled;
         }
         Group newest = newestCopies.get(ticket.shard());
         boolean isCurrent = newest == null || BY_LOG_END.compare(view.shard, newest) >= 0;
         if (isCurrent && view.fact instanceof Ended) {
             return Verdict.LEFT_OUT; // An older copy's loss may have been overwritten.
         }
-        return isCurrent && view.fact instanceof Begun begun && isWhole(begun) ? Verdict.LANDS : Verdict.IN_DOUBT;
+        return isCurrent && view.fact instanceof Begun begun && isWhole(begun) ? Verdict.LANDS : unsettled;
     }
 
     /// A collection that has no copy here may have refused its part.

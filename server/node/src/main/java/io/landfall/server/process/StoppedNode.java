@@ -88,6 +88,7 @@ public final class StoppedNode implements AutoCloseable {
             }
             rows.receipts().forEach((ticket, committed) -> found.add(new UnderWay.Receipt(ticket, committed)));
             rows.standings().forEach((ticket, state) -> found.add(UnderWay.Standing.of(ticket, state)));
+            rows.watermarks().forEach(watermark -> found.add(UnderWay.Forgotten.of(watermark)));
             return found;
         }
 

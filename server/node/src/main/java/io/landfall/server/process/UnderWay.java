@@ -8,6 +8,7 @@ import io.landfall.core.model.PartState;
 import io.landfall.core.model.Ticket;
 import io.landfall.core.model.TransactionId;
 import io.landfall.core.model.TransactionOutcome;
+import io.landfall.core.model.Watermark;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
@@ -41,6 +42,21 @@ public sealed interface UnderWay {
 
         public PartState decoded() {
             return PartState.read(new Decoder(Base64.getDecoder().decode(state)));
+        }
+    }
+
+    /// This copy of a collection has forgotten the receipts of these tickets, which have ended.
+    ///
+    /// @param watermark a [Watermark] in Base64
+    record Forgotten(String watermark) implements UnderWay {
+        public static Forgotten of(Watermark watermark) {
+            Encoder out = new Encoder();
+            watermark.write(out);
+            return new Forgotten(Base64.getEncoder().encodeToString(out.toArray()));
+        }
+
+        public Watermark decoded() {
+            return Watermark.read(new Decoder(Base64.getDecoder().decode(watermark)));
         }
     }
 
