@@ -1,6 +1,7 @@
 package io.landfall.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.api.Answer;
 import io.landfall.api.Outcome;
@@ -72,6 +73,18 @@ class FinalLossTest {
         assertThat(scene.call("decline { name: 'n' }").getOutcome().getReason()).isEqualTo(Reason.DECLINED);
     }
 
+    /// See "An undone or sold-out name lands if its first ID is unused" among the known issues.
+    @Test
+    void knownIssueASoldOutNameLandsAsItsUnusedFirstId() {
+        scene.access.create("invoices");
+        new Model("n").lose(scene, 2, Reason.OUT_OF_BOUNDS);
+
+        Outcome.Kind first = scene.add("n", "invoices").getOutcome();
+
+        assertThatThrownBy(() -> assertThat(first).isNotEqualTo(Outcome.Kind.COMMITTED))
+                .isInstanceOf(AssertionError.class);
+    }
+
     private final class Model {
         private final String name;
         private final TreeMap<Integer, Reason> losses = new TreeMap<>();
@@ -116,6 +129,9 @@ class FinalLossTest {
                 assertThat(loss.getMessage().contains("retry as"))
                         .as(loss.getMessage())
                         .isEqualTo(loss.getRetryable());
+                if (loss.getRetryable()) {
+                    assertThat(loss.getMessage()).contains(loss.getFate().getNextId());
+                }
                 assertThat(loss.getFate().getFinalLoss()).isEqualTo(finalLoss());
             });
         }
