@@ -1,6 +1,7 @@
 package io.landfall.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.api.NodeStatus;
 import java.nio.file.Path;
@@ -20,6 +21,18 @@ class SeenNodesTest {
         assertThat(seen.forgottenBy(List.of(status("ours", 5), status("ours", 9))))
                 .isEmpty();
         assertThat(seen.forgottenBy(List.of(status("another", 5)))).isEmpty();
+    }
+
+    /// See "Retired machines can start a former cluster at reused addresses" among the known issues. The cluster has
+    /// had nine nodes, but `resume` last ran here when it had five.
+    @Test
+    void knownIssueOldDisksPassIfTheirSuccessorsWereNeverSeen(@TempDir Path folder) {
+        SeenNodes seen = new SeenNodes(folder);
+        seen.note(List.of(status("ours", 5)));
+
+        var refusal = seen.forgottenBy(List.of(status("ours", 5)));
+
+        assertThatThrownBy(() -> assertThat(refusal).isPresent()).isInstanceOf(AssertionError.class);
     }
 
     private static NodeStatus status(String founding, int nodes) {
