@@ -11,7 +11,7 @@ import math
 import random
 from collections import deque
 from collections.abc import Coroutine
-from queue import Empty, SimpleQueue
+from queue import Empty, Queue
 from typing import Any, Generic, Protocol, TypeVar, cast
 
 T = TypeVar("T")
@@ -45,7 +45,8 @@ class BlockingMailbox(Generic[T]):
     __slots__ = ("_items",)
 
     def __init__(self) -> None:
-        self._items: SimpleQueue[T] = SimpleQueue()
+        # A SimpleQueue waits for ever if its timeout runs out just as the wait begins.
+        self._items: Queue[T] = Queue()
 
     def put(self, item: T) -> None:
         self._items.put(item)
