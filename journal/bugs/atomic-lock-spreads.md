@@ -8,5 +8,7 @@ A part that waits claims all its keys, so that younger parts cannot starve it. A
 A part now claims nothing while an atomic part that has been staged for 5 s is in its way. Dropping the claim at once was rejected, since a stream of healthy atomic adds would then starve a put.
 Keeping the claim on the locked key alone was rejected too: it would stop adds that can share the key, and those would claim their own other keys.
 
-The cost: the revoked part can now be overtaken on its other keys meanwhile. If it has landed elsewhere, that is a partial, even if the atomic transaction is lost in the end. Its hold had run out.
+At first that held for revoked parts too. A tester of that fix showed a late COMMIT that was overtaken meanwhile, and so ended partial, where it used to land. A partial is worse than a wait.
+So only new parts give up their claims, and **the finder's own case is still open.**
+
 The test is `AtomicTest.itsLockDoesNotSpreadToTheOtherKeysOfAPartThatWaitsForIt`.

@@ -7,3 +7,5 @@ A shard's own report would not do as the sign, since attempts that fail are also
 
 The cost: the feed grows for as long as no cut is taken. And the feed names changes, whose own retention goes on. So if changes are pruned, each stall stops the clock only for as long as they outlast the feed.
 The test is `FeedPruningTest.aFollowerOutlastsATimeWithoutCutsAndPruningThenGoesOn`.
+
+A tester of this fix found that it bounds each stall, and not their sum. After three of 13 s, with changes kept for 32 s and the feed for 14 s, the feed named changes that were gone, and four of six new readers got `OUT_OF_RANGE`. That is open.

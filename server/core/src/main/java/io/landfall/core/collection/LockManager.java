@@ -228,9 +228,10 @@ final class LockManager {
         return awaits;
     }
 
-    /// A claim cannot be revoked, so one with no end would spread an atomic lock to the waiter's other keys.
+    /// A claim cannot be revoked, so one with no end would spread an atomic lock to the waiter's other keys. A revoked
+    /// part claims them all the same: it may have landed elsewhere, and would end partial if it were overtaken.
     private void claim(LivePart part) {
-        if (parts.atomics().blocksIndefinitely(part, nowNanos)) {
+        if (part.isNew() && parts.atomics().blocksIndefinitely(part, nowNanos)) {
             return;
         }
         for (LockRequest lockRequest : part.lockRequests) {
