@@ -103,7 +103,6 @@ class ArchitectureTest {
                                 "java.nio.charset",
                                 "java.util",
                                 "java.util.function",
-                                "java.util.regex",
                                 "java.util.stream",
                                 "org.jspecify..")
                         .or(belongToAnyOf(
