@@ -137,9 +137,10 @@ class ClientPackagesTest {
 
     private static void assertBooks(Path app, String file, String program, String command) throws IOException {
         String number = unique("83");
+        // The address goes in last, since its port can end like the booking's number.
         Files.writeString(
                 app.resolve(file),
-                program.replaceAll("127\\.0\\.0\\.1:7400[^\"]*", dev.address()).replace("83\"", number + "\""));
+                program.replace("83\"", number + "\"").replaceAll("127\\.0\\.0\\.1:7400[^\"]*", dev.address()));
         long before = dev.client().read("capacity", "lane/HAM-LIS").getInt();
 
         assertThat(shell(app, command)).containsIgnoringCase("committed");
