@@ -20,6 +20,13 @@ A second batch added a `stat` to each fsync of the log, a name's final loss, and
 
 The pair with no steal has the same p99, and 4% more CPU, which is within the spread of either build. The later fixes of locks, detours and expiry were not in that build, and this traffic has no losses, declines or snapshots.
 
+A third batch added the order after a power cut, and those later fixes:
+
+| Build | p50, ms | p99, ms | Steal, cores | Nodes' CPU for a booking, ms |
+| --- | --- | --- | --- | --- |
+| `25a6fc9a` | 22, 18, 19 | 37, 27, 30 | 0.48, 0.01, 0.07 | 0.45, 0.38, 0.39 |
+| `4b6a16fc` | 20, 18, 17 | 31, 27, 26 | 0.04, 0.01, 0.01 | 0.40, 0.38, 0.37 |
+
 The fixes of backup, restore, export and import were not timed.
 
 **Under a retention.** One run of 320 s at that rate, with `RETENTION="--changes 5s"`, had no wrong answer. But `bench` cannot check the order of pruned changes, so it left 18.9 million checks undone and exited with 1. The run's logs were not examined for restarts.
