@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs Tidewell for a long time under a retention, on a fresh local cluster, and checks that it does not get worse.
 
-  tools/soak.py --rate 12000                 30 minutes, which needs about 90 GB of disk
+  tools/soak.py --rate 12000                 30 minutes, which needs about 105 GB of disk
   tools/soak.py --rate 12000 --minutes 3 --keep 20s
 
 It prints each sixth of the run: the p99, the largest node's resident memory, and the largest folder. It exits with 1

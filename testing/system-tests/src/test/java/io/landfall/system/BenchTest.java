@@ -243,6 +243,27 @@ class BenchTest {
     }
 
     @Test
+    void aRunUnderARetentionIsCheckedWholeThoughItsChangesAreGone() {
+        Http http = cluster.http(0);
+        Runnable awaitPruning = () -> {
+            long last = cluster.client().read("one-key", List.of("stock")).getRevision();
+            String changes = "/v1/collections/one-key/changes?after=" + (last - 1);
+            Await.until("the changes are pruned", () -> http.get(changes).code() == 400);
+        };
+        http.post("/v1/admin/retention", "{\"changes\": \"15s\"}").ok();
+        try {
+            JsonNode result = bench("--workload one-key-add --rate 100 --seconds 0.5", awaitPruning)
+                    .succeeded()
+                    .json();
+
+            assertThat(result.path("committed").asLong()).isPositive();
+            assertThat(result.path("unchecked").asInt(-1)).isZero();
+        } finally {
+            http.post("/v1/admin/retention", "{\"changes\": \"0s\"}").ok();
+        }
+    }
+
+    @Test
     void generatorsShareARunAndEachReportsTheWhole() {
         List<JsonNode> results = together("--rate 300 --collections 15 --seconds 1.5 --timeline", () -> {}).stream()
                 .map(result -> result.succeeded().json())

@@ -8,6 +8,7 @@ import io.landfall.bench.traffic.Demand;
 import io.landfall.bench.traffic.OneKey;
 import io.landfall.bench.traffic.Workload;
 import io.landfall.bench.verify.Audit;
+import io.landfall.bench.verify.FollowedChanges;
 import io.landfall.bench.verify.Holdings;
 import io.landfall.bench.verify.Problems;
 import io.landfall.bench.verify.Replicas;
@@ -16,6 +17,7 @@ import io.landfall.client.Outcome;
 import io.landfall.client.Settings;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +45,7 @@ final class Benchmark {
             Demand.@Nullable Summary drawn) {}
 
     private static final long SECOND = 1_000_000_000;
+    private static final String ANY_NODE = "";
 
     private final Landfall landfall;
     private final List<Landfall> clients;
@@ -51,6 +54,10 @@ final class Benchmark {
     private final Workload workload;
     private final Plan plan;
     private final PrintWriter progress;
+    private final FollowedChanges followed = new FollowedChanges(this::say);
+    /// The check's own clients, by the node that each calls, so that no booking waits behind a page.
+    private final Map<String, Landfall> readers = new ConcurrentHashMap<>();
+
     private long lastSaid = System.nanoTime();
 
     /// @param clients share the traffic, and the first also loads and checks
@@ -70,14 +77,33 @@ final class Benchmark {
         Setup.create(landfall, workload, team);
         Holdings holdings = Holdings.scan(landfall, workload, team);
         Setup.load(landfall, workload, team, holdings::loaded, this::sayNowAndThen);
-        Audit audit = new Audit(landfall, workload, team, holdings);
+        Audit audit = new Audit(landfall, workload, team, holdings, followed);
         double loadSeconds = (System.nanoTime() - began) / 1e9;
-        try (ReadAhead lines = new ReadAhead(workload)) {
+        try (followed;
+                ReadAhead lines = new ReadAhead(workload)) {
             if (lines.firstId().map(audit::noticeEarlierRun).orElse(false)) {
                 say("An earlier run used the same IDs. What it finished counts as repeated, and must have no effect.");
             }
+            followUnderARetention(audit);
             return measure(lines, audit, loadSeconds);
+        } finally {
+            readers.values().forEach(Landfall::close);
         }
+    }
+
+    private void followUnderARetention(Audit audit) throws IOException {
+        Duration retention = nodes.retentionOfChanges().orElse(null);
+        if (retention != null) {
+            say("Changes have a retention, so they are read during the run, which adds to its load.");
+            Landfall leaders =
+                    readers.computeIfAbsent(ANY_NODE, _ -> Landfall.connect(nodes.addresses(), Settings.defaults()));
+            audit.keepAheadOf(retention, new FollowedChanges.Sources(leaders, nodes.voters(), this::readerOf));
+        }
+    }
+
+    private Landfall readerOf(String node) {
+        return readers.computeIfAbsent(
+                node, _ -> Landfall.connect(node, Settings.defaults().withDiscovery(false)));
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
@@ -176,19 +202,11 @@ final class Benchmark {
                 tally.starvedWasPartial();
             }
         });
-        Map<String, Landfall> direct = new ConcurrentHashMap<>();
-        Replicas replicas = new Replicas(
-                nodes.voters(),
-                node -> direct.computeIfAbsent(
-                        node, _ -> Landfall.connect(node, Settings.defaults().withDiscovery(false))));
-        try {
-            audit.check(
-                    replicas,
-                    done -> sayNowAndThen("Checked " + done + " of "
-                            + workload.collections().stream().filter(team::owns).count() + " collections."));
-        } finally {
-            direct.values().forEach(Landfall::close);
-        }
+        Replicas replicas = new Replicas(nodes.voters(), this::readerOf, followed);
+        audit.check(
+                replicas,
+                done -> sayNowAndThen("Checked " + done + " of "
+                        + workload.collections().stream().filter(team::owns).count() + " collections."));
         return replicas.compared();
     }
 

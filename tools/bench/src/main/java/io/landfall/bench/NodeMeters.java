@@ -11,6 +11,7 @@ import io.landfall.api.NodeStatus;
 import io.landfall.api.StatusRequest;
 import io.landfall.bench.team.Team;
 import io.landfall.client.Credentials;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -55,14 +56,18 @@ final class NodeMeters implements AutoCloseable {
                 .toList();
     }
 
-    /// Asks all at once, and leaves out those that do not answer.
     Map<String, NodeStatus> meters() {
-        var statuses = metered.stream()
+        return statuses(metered);
+    }
+
+    /// Asks all at once, and leaves out those that do not answer.
+    private Map<String, NodeStatus> statuses(List<String> nodes) {
+        var statuses = nodes.stream()
                 .map(node -> CompletableFuture.supplyAsync(() -> status(node, 2, false), Thread::startVirtualThread))
                 .toList();
         Map<String, NodeStatus> used = new HashMap<>();
-        for (int i = 0; i < metered.size(); i++) {
-            String node = metered.get(i);
+        for (int i = 0; i < nodes.size(); i++) {
+            String node = nodes.get(i);
             statuses.get(i).join().ifPresent(status -> used.put(node, status));
         }
         return used;
@@ -88,6 +93,15 @@ final class NodeMeters implements AutoCloseable {
             }
         }
         return voters;
+    }
+
+    /// For how long the cluster keeps changes, unless for ever. A node's catalog may lag, so any node's word counts.
+    Optional<Duration> retentionOfChanges() {
+        return statuses(addresses).values().stream()
+                .map(status -> status.getRetention().getChanges())
+                .map(kept -> Duration.ofSeconds(kept.getSeconds(), kept.getNanos()))
+                .filter(Duration::isPositive)
+                .min(Duration::compareTo);
     }
 
     private Optional<NodeStatus> status(String address, int seconds, boolean withNodes) {

@@ -9,6 +9,8 @@ import io.landfall.bench.traffic.Workload;
 import io.landfall.client.Landfall;
 import io.landfall.client.LandfallException;
 import io.landfall.client.Outcome;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +33,7 @@ public final class Audit {
     private final Team team;
     private final List<String> collections;
     private final Holdings holdings;
+    private final FollowedChanges followed;
     private final Problems problems = new Problems();
     private final Problems unchecked = new Problems();
     private final Map<String, Claims> claims = new ConcurrentHashMap<>();
@@ -38,7 +41,8 @@ public final class Audit {
 
     /// Call once the data is loaded. Each generator of a team checks its own share of the collections, with the claims
     /// of all.
-    public Audit(Landfall landfall, Workload workload, Team team, Holdings holdings) {
+    public Audit(Landfall landfall, Workload workload, Team team, Holdings holdings, FollowedChanges followed) {
+        this.followed = followed;
         this.landfall = landfall;
         this.pages = new Pages(landfall);
         this.team = team;
@@ -46,6 +50,13 @@ public final class Audit {
         this.holdings = holdings;
         this.answers = new Answers(claims, problems, unchecked, workload.mayRepeatIds());
         Pages.inParallel(collections, name -> claims.put(name, new Claims(name, pages.revision(name), problems)));
+    }
+
+    /// Call before the traffic, if the cluster keeps changes only for so long.
+    public void keepAheadOf(Duration retention, FollowedChanges.Sources sources) throws IOException {
+        for (Claims own : claimsOf(team.self())) {
+            followed.follow(own.collection, own.start, sources, retention);
+        }
     }
 
     /// Whether an earlier run used this ID. If so, bookings that it finished are repeats, and must have no effect.
@@ -181,7 +192,8 @@ public final class Audit {
     /// Empty if it got to the end. Otherwise a retention has pruned the next changes, through the revision returned.
     private OptionalLong followChanges(Claims claimed, long after, Consumer<Change> visitor) {
         try {
-            pages.forEachChange(claimed.collection, after, visitor);
+            long from = after == claimed.start ? followed.replay(claimed.collection, after, visitor) : after;
+            pages.forEachChange(claimed.collection, from, visitor);
             return OptionalLong.empty();
         } catch (LandfallException e) {
             return OptionalLong.of(e.prunedThrough().orElseThrow(() -> e));

@@ -20,17 +20,23 @@ public final class Replicas {
 
     private final Map<String, List<String>> voters;
     private final Function<String, CollectionSource> sourceAt;
+    private final FollowedChanges followed;
     private final Duration patience;
     private final Set<String> givenUp = ConcurrentHashMap.newKeySet();
     private final AtomicLong compared = new AtomicLong();
 
     /// @param voters the addresses of the nodes that say that they vote in each collection
     /// @param clientOf gives a client that calls only that address
-    public Replicas(Map<String, List<String>> voters, Function<String, Landfall> clientOf) {
-        this(voters, address -> Pages.ofOwnReplicas(clientOf.apply(address)), Pages.LOCAL_PATIENCE);
+    public Replicas(Map<String, List<String>> voters, Function<String, Landfall> clientOf, FollowedChanges followed) {
+        this(voters, address -> Pages.ofOwnReplicas(clientOf.apply(address)), followed, Pages.LOCAL_PATIENCE);
     }
 
-    Replicas(Map<String, List<String>> voters, Function<String, CollectionSource> sourceAt, Duration patience) {
+    Replicas(
+            Map<String, List<String>> voters,
+            Function<String, CollectionSource> sourceAt,
+            FollowedChanges followed,
+            Duration patience) {
+        this.followed = followed;
         this.voters = voters;
         this.sourceAt = sourceAt;
         this.patience = patience;
@@ -48,7 +54,8 @@ public final class Replicas {
                     givenUp.add(node);
                     continue;
                 }
-                Digest own = read(sourceAt.apply(node), collection, start, leaders.pruned);
+                Digest own = followed.digest(node, collection, start);
+                readOn(own, sourceAt.apply(node), collection, leaders.pruned);
                 boolean sameChanges = leaders.pruned || own.pruned || own.changes == leaders.changes;
                 if (!sameChanges || own.keys != leaders.keys) {
                     problems.add(collection + ": the replica at " + node + " has other "
@@ -72,11 +79,10 @@ public final class Replicas {
         return true;
     }
 
-    private static Digest read(CollectionSource replica, String collection, long start, boolean keysAlone) {
-        Digest digest = new Digest(start);
+    private static void readOn(Digest digest, CollectionSource replica, String collection, boolean keysAlone) {
         try {
             if (!keysAlone) {
-                replica.forEachChange(collection, start, digest::add);
+                replica.forEachChange(collection, digest.revision, digest::add);
             }
         } catch (LandfallException e) {
             if (e.prunedThrough().isEmpty()) {
@@ -85,6 +91,5 @@ public final class Replicas {
             digest.pruned = true;
         }
         replica.forEachKey(collection, "", digest::add);
-        return digest;
     }
 }

@@ -99,7 +99,10 @@ class ReplicasTest {
         leaders.add(CHANGE);
         leaders.add(KEY);
         Replicas replicas = new Replicas(
-                Map.of("c", List.of("other", "sound")), node -> node.equals("sound") ? SOUND : other, Duration.ZERO);
+                Map.of("c", List.of("other", "sound")),
+                node -> node.equals("sound") ? SOUND : other,
+                new FollowedChanges(_ -> {}),
+                Duration.ZERO);
         replicas.compare("c", 0, leaders, problems);
         return replicas.compared();
     }
