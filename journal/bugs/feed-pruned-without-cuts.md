@@ -8,4 +8,6 @@ A shard's own report would not do as the sign, since attempts that fail are also
 The cost: the feed grows for as long as no cut is taken. And the feed names changes, whose own retention goes on. So if changes are pruned, each stall stops the clock only for as long as they outlast the feed.
 The test is `FeedPruningTest.aFollowerOutlastsATimeWithoutCutsAndPruningThenGoesOn`.
 
-A tester of this fix found that it bounds each stall, and not their sum. After three of 13 s, with changes kept for 32 s and the feed for 14 s, the feed named changes that were gone, and four of six new readers got `OUT_OF_RANGE`. That is open.
+A tester of this fix found that it bounds each stall, and not their sum. After three of 13 s, with changes kept for 32 s and the feed for 14 s, the feed named changes that were gone, and four of six new readers got `OUT_OF_RANGE`.
+So under a retention of changes, a shard logs a second clock that never stops, and a new reader begins no earlier than that allows. A sum in the leader's memory would not outlast an election, and the cuts' wall times can leap.
+It costs each shard one more small entry for each step of the retention. The test is `FeedPruningTest.aNewReaderBeginsAtChangesThatAreKeptHoweverOftenCutsHaveStalled`.

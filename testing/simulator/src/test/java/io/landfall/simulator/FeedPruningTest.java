@@ -3,6 +3,7 @@ package io.landfall.simulator;
 import static io.landfall.simulator.Scene.part;
 import static io.landfall.simulator.Scene.put;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.api.Answer;
 import io.landfall.api.Retention;
@@ -19,8 +20,7 @@ class FeedPruningTest {
 
     @BeforeEach
     void keepTheFeedBriefly() {
-        var _ = scene.cluster.host(0).nodeService().retain(Scene.parse("feed { seconds: 24 }", Retention.class));
-        scene.pass(5);
+        retain("feed { seconds: 24 }");
     }
 
     @Test
@@ -57,6 +57,55 @@ class FeedPruningTest {
                 assertThat(readOn(1)).isZero();
                 scene.pass(page == 0 ? 1.9 : 0.1);
             }
+        }
+    }
+
+    @Test
+    void aNewReaderBeginsAtChangesThatAreKeptHoweverOftenCutsHaveStalled() {
+        retain("feed { seconds: 14 } changes { seconds: 32 }");
+        for (int stall = 0; stall < 6; stall++) {
+            stallCuts();
+            write(13, () -> {});
+            scene.setFaults("");
+            write(2, () -> {});
+
+            cursor = "";
+            long transactions = 0;
+            for (int page = 0; page < 5; page++) {
+                transactions += readOn(100);
+            }
+            assertThat(transactions).isGreaterThanOrEqualTo(10);
+        }
+    }
+
+    @Test
+    void knownIssueChangesArePrunedWhileNoCutCanBeTaken() {
+        retain("changes { seconds: 32 }");
+        cursor = scene.call("cut { follow: true }").getCut().getCursor();
+        stallCuts();
+        write(20, () -> readOn(100));
+        write(40, () -> {});
+        scene.setFaults("");
+        scene.pass(10);
+
+        assertThatThrownBy(() -> readOn(100)).isInstanceOf(AssertionError.class).hasMessageContaining("retention");
+    }
+
+    private void retain(String retention) {
+        var _ = scene.cluster.host(0).nodeService().retain(Scene.parse(retention, Retention.class));
+        scene.pass(5);
+    }
+
+    private void stallCuts() {
+        scene.setFaults("stalls { collection: 'b' step: COMMIT }");
+        var _ = scene.startSubmit(part("a", put("k", 1, "")) + part("b", put("k", 1, "")));
+    }
+
+    private void write(int seconds, Runnable eachSecond) {
+        for (int second = 0; second < seconds; second++) {
+            scene.commit(part("a", put("other", second, "")));
+            scene.pass(1);
+            eachSecond.run();
         }
     }
 

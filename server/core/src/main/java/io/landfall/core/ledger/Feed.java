@@ -27,6 +27,7 @@ public final class Feed {
     private final LedgerReplica replica;
     private final FeedRows applied;
     private final AgeClock ageClock;
+    private final AgeClock changeAgeClock;
     private final LongPolls awaitingCuts;
     private boolean isOn;
     private long position;
@@ -42,6 +43,8 @@ public final class Feed {
         this.replica = replica;
         applied = replica.feed();
         ageClock = new AgeClock(context, proposals, applied.ages(), applied::position, LedgerReplica.Decision.AGE);
+        changeAgeClock = new AgeClock(
+                context, proposals, applied.changeAges(), applied::position, LedgerReplica.Decision.CHANGE_AGE);
         awaitingCuts = new LongPolls(context, applied::lastCutAt);
         isOn = applied.isOn();
         position = applied.position();
@@ -88,6 +91,9 @@ public final class Feed {
             proposals.decide().choice(LedgerReplica.Decision.FEED).flag(isOn);
         } else if (isOn) {
             ageClock.tick(promisedMillis + promisedMillis / 8, wallMillis);
+            if (retention.changesMillis() != Retention.FOR_EVER) {
+                changeAgeClock.tick(retention.longestFeedMillis(), wallMillis);
+            }
         }
     }
 
@@ -125,7 +131,7 @@ public final class Feed {
     public void copy(ReplyAddress from, ToGroup.CopyLog request) {
         proposals.hold(() -> {
             if (applied.isOn() && (request.limit() == 0 || request.after() >= applied.position())) {
-                long reached = request.limit() == 0 ? applied.ages().olderThan(promisedMillis) : request.after();
+                long reached = request.limit() == 0 ? startOfNewReaders() : request.after();
                 context.reply(
                         from,
                         new ToGateway.Records(
@@ -138,6 +144,12 @@ public final class Feed {
                 replica.answerFromRows(from, rows -> FeedRows.page(rows, request, context.sizes()));
             }
         });
+    }
+
+    /// After several stalls of cuts, the feed may still name changes that are gone.
+    private long startOfNewReaders() {
+        return Math.max(
+                applied.ages().olderThan(promisedMillis), applied.changeAges().prunedThrough());
     }
 
     public void nextCut(ReplyAddress from, ToLedger.NextCut request) {

@@ -29,6 +29,7 @@ final class FeedRows {
     private static final int FULL_ROW_BYTES = 16 << 10;
 
     private final RevisionAges ages;
+    private final RevisionAges changeAges;
     private final int fullRowBytes;
     private final Encoder filling = new Encoder();
     private List<Map.Entry<Long, byte[]>> unsaved = new ArrayList<>();
@@ -43,6 +44,7 @@ final class FeedRows {
 
     FeedRows(GroupRows.View saved, SizeLimits sizes) {
         ages = new RevisionAges(saved);
+        changeAges = new RevisionAges(saved, Bytes.of("change-ages"));
         fullRowBytes = Math.min(FULL_ROW_BYTES, sizes.fullRowBytes());
         byte[] row = saved.get(GroupRows.Table.STATE, ROW.array());
         if (row != null) {
@@ -79,6 +81,12 @@ final class FeedRows {
 
     RevisionAges ages() {
         return ages;
+    }
+
+    /// How old the changes are that the entries name. Unlike [#ages], it counts the time without cuts, and drops no
+    /// row.
+    RevisionAges changeAges() {
+        return changeAges;
     }
 
     /// Either way it skips a position, so that no reader can pass over the time for which it was off.
@@ -131,7 +139,7 @@ final class FeedRows {
                 .number(lastCutAt)
                 .number(backedUpMillis)
                 .toArray();
-        return ages.takeUnsaved().andThen(rows -> {
+        return ages.takeUnsaved().andThen(changeAges.takeUnsaved()).andThen(rows -> {
             taken.forEach(row -> rows.put(GroupRows.Table.KEYS, key(row.getKey()), row.getValue()));
             rows.put(GroupRows.Table.STATE, ROW.array(), state);
         });

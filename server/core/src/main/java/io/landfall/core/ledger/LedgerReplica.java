@@ -42,6 +42,8 @@ public final class LedgerReplica extends Replica {
         BACKED_UP(27),
         /// A batch of a restore; see [RestoreRow].
         LOAD(28),
+        /// Time has passed for the changes that the feed names.
+        CHANGE_AGE(29),
         /// Closes a ticket and puts the row of its ID. BEGIN has the ID, so the key is left out.
         CLOSE_WITH_ROW(7);
 
@@ -97,6 +99,7 @@ public final class LedgerReplica extends Replica {
             case CLOCK -> expired.setClock(entry.number());
             case FEED -> feed.turn(entry.flag());
             case AGE -> feed.ages().pass(entry.number(), entry.number(), feed.position());
+            case CHANGE_AGE -> feed.changeAges().pass(entry.number(), entry.number(), feed.position());
             case CUT -> feed.cut(entry.array());
             case BACKED_UP -> feed.backedUp(entry.number());
             case LOAD -> restore.apply(entry, this::load, last -> restoreHorizon(last.number()));

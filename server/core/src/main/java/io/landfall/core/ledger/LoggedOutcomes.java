@@ -61,7 +61,7 @@ public final class LoggedOutcomes {
             case PUT -> readRow(in);
             case OPEN_PARTIAL, CLOSE_PARTIAL -> TransactionId.skip(in);
             case HORIZON, CLOCK, FEED, BACKED_UP -> in.skipNumbers(1);
-            case AGE -> in.skipNumbers(2);
+            case AGE, CHANGE_AGE -> in.skipNumbers(2);
             case CUT -> in.skipArray();
             case LOAD -> {
                 var _ = RestoreProgress.read(in);

@@ -14,18 +14,23 @@ import java.util.function.Consumer;
 /// Its clock is the sum of the times that leaders have logged as passing (see [AgeClock]). It falls behind when the
 /// collection has no leader and never runs ahead, so a change is never pruned early, whatever wall clocks say.
 public final class RevisionAges {
-    private static final Bytes ROW = Bytes.of("ages");
-
     /// The revision had been reached by then.
     private record Stamp(long millis, long revision) {}
 
+    private final Bytes name;
     private final Deque<Stamp> stamps = new ArrayDeque<>();
     private long clockMillis;
     private long prunedThrough;
     private boolean changed;
 
     public RevisionAges(GroupRows.View saved) {
-        byte[] row = saved.get(GroupRows.Table.STATE, ROW.array());
+        this(saved, Bytes.of("ages"));
+    }
+
+    /// @param name that of its row, for a group that has a second clock
+    public RevisionAges(GroupRows.View saved, Bytes name) {
+        this.name = name;
+        byte[] row = saved.get(GroupRows.Table.STATE, name.array());
         if (row != null) {
             Decoder in = new Decoder(row);
             prunedThrough = in.number();
@@ -83,6 +88,6 @@ public final class RevisionAges {
                 .number(clockMillis)
                 .list(stamps, (stamp, out) -> out.number(stamp.millis).number(stamp.revision))
                 .toArray();
-        return rows -> rows.put(GroupRows.Table.STATE, ROW.array(), row);
+        return rows -> rows.put(GroupRows.Table.STATE, name.array(), row);
     }
 }
