@@ -39,9 +39,7 @@ The gate, since it saves writes that kept witnesses lose. It comes in three step
 1. **Built.** A cold start that knows of a lost disk or a named node always asks, unless a majority is intact or the directory answers. That closed [an order that came back](bugs/order-comes-back-with-a-disk.md) and [two ways round the leases](bugs/leases-let-empty-disks-through.md).
    [Both sides of a fork stop](bugs/fork-stops-the-wrong-side.md), and [a warning of lost writes stays](bugs/warning-of-loss-is-missing.md).
 2. **Built.** The same with no lost disk, and the order carries the list: `landfall resume`. That closed [the former cluster](bugs/three-restored-disks.md), and [the empty one](bugs/copies-from-before-init.md).
-3. **Not built.** Delete the leases and witnesses, once the rule has a model. Since step 1 no cold start reads a lease, though nodes still save and send theirs, and moves still keep witnesses.
-   [A patch](experiments/former-cluster/no-leases.patch) deletes them, and passes 2,000 former-member seeds. It fails `SickNodePlacementTest` and `HandoverAcrossCellsTest`, for causes that were not examined, and was not run on old folders.
-   Without it, 199 of 200 such seeds pass. Seed 1000000000041 ran out of patience while witnesses waited for a retired node, with no loss seen.
+3. **Built.** [The leases and witnesses are gone](bugs/witnesses-hold-up-drains.md), now that the rule has a model.
 
 ## The order
 

@@ -10,6 +10,6 @@ But a leader cannot see a node catch up that is no member, and the directory end
 It counts as a witness that has left, so three holders still stay for any other node that missed the change.
 
 **Tests.** `FormerClusterTest.aDeadWitnessLeavesOnceTheNodeThatItWasKeptForHasCaughtUp` failed before. Both seeds pass, and the judge is unchanged.
-[witnesses.pml](../../testing/models/witnesses.pml) has the step, and a planted bug that forgets that node altogether.
+`witnesses.pml` has the step, and a planted bug that forgets that node altogether.
 
 **Cost.** One more event in the directory for each such group. No format has changed.

@@ -18,7 +18,7 @@ and all three had forgotten it. Two of those had left the group, so they were no
 4. The ten minutes of step 2 are a lease, which a group's moves respect (`Witnesses`, `Mover.mayLeave`). Three bad disks hide a change only if the other two voters missed it. A leader that
    sees that has the directory record it, and then removes only those two. The others stay until one of the two has caught up, has saved a later catalog, or has outlived its lease.
 
-**The tests.** `FormerClusterTest`, [the seeds with former members](../former-members.md), [former-members.pml](../../testing/models/former-members.pml) and [witnesses.pml](../../testing/models/witnesses.pml).
+**The tests.** `FormerClusterTest`, [the seeds with former members](../former-members.md), [former-members.pml](../../testing/models/former-members.pml) and `witnesses.pml`.
 
 **What it cost.**
 

@@ -14,7 +14,7 @@ Only those two were bad replicas, yet the former five started, and denied later 
   So a zone no longer gets three of six votes for a lease because members were down before the move, which was most of another known issue.
 
 **Tests.** In `FormerClusterTest`, `twoOldAndTwoEmptyDisksStartNoFormerCluster…`, `onlyTheSecondOfThoseDrainsWaits…` and `oneOfTwoThatHadMissedAMoveBecomesAWitnessForTheOther` failed before. `norDoesOneThatBeginsWhileTwoMembersAreDown` was an expected failure.
-[witnesses.pml](../../testing/models/witnesses.pml) has a planted bug for each of the first three points.
+`witnesses.pml` has a planted bug for each of the first three points.
 
 **Cost.** While a member is down and not retired, only one other member can leave each of its groups. The next waits with six voters, for up to eleven minutes from that node's last contact or from the directory's last election.
 That includes a node that was given up as `ABSENT`, and the evening out after a join. Draining the dead node ends the wait. Each move beside a dead member logs two more events in the directory. No format has changed.

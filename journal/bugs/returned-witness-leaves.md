@@ -6,7 +6,7 @@ Nodes 4 and 3 were then drained and emptied. After a power cut the founders star
 **The cause.** A node that catches up became a witness only by a new record, and a leader asks for one only while some *voter* lacks a change. Node 0 was no voter any more. So one of the three recorded witnesses left, as one of four may,
 and then node 3 left, as no witness. Only two holders of the change stayed. The model had the same gap, and its usual two swaps do not reach it.
 
-**The fix.** `Mover.notKept` counts such a node as a witness at once. So does [witnesses.pml](../../testing/models/witnesses.pml), but the model does not check that rule:
+**The fix.** `Mover.notKept` counts such a node as a witness at once. So does `witnesses.pml`, but the model does not check that rule:
 a search with three swaps was stopped after 240 million states, and had not found the bug without the rule either. The tester ran the scene again on real nodes, and the drain waited.
 
 **Test.** `FormerClusterTest.itDoesSoAlsoOnceTheOtherHasLeftTheGroup` fails without it.

@@ -40,9 +40,8 @@ tests() {
     echo --select-package io.landfall.simulator.groups --select-package io.landfall.simulator.world
     echo --select-package io.landfall.replication.member
   fi
-  if [[ $1 == short-lease-* || $1 == cold-start-order-* || $1 == none ]]; then
-    echo --select-class io.landfall.simulator.FormerClusterTest --select-class io.landfall.simulator.SuccessiveDrainsTest
-    echo --select-class io.landfall.simulator.NodeRecoveryTest
+  if [[ $1 == cold-start-order-* || $1 == none ]]; then
+    echo --select-class io.landfall.simulator.FormerClusterTest --select-class io.landfall.simulator.NodeRecoveryTest
   fi
   if [ "${SEEDS:-yes}" = yes ]; then
     echo --select-method io.landfall.simulator.SimulationTest#everyPromiseIsKeptThroughEveryFault

@@ -19,7 +19,7 @@ import picocli.CommandLine;
 
 class LeavingNodesTest {
     private final FakeNode member = new FakeNode(status(0, NodeStatus.State.SERVING)
-            .addGroups(GroupStatus.newBuilder().setName("directory/0").addUnaware(1)));
+            .addGroups(GroupStatus.newBuilder().setName("directory/0").addUnreached(0)));
     private final FakeNode retired = new FakeNode(status(1, NodeStatus.State.RETIRED));
 
     LeavingNodesTest() throws IOException {}
@@ -40,7 +40,7 @@ class LeavingNodesTest {
     }
 
     @Test
-    void aReplaceSaysOnceThatItWaitsForAKeptVoter() {
+    void aReplaceSaysOnceThatANewMemberCannotBeCalled() {
         List<String> reasons = new ArrayList<>();
         Resizing.Progress progress = new Resizing.Progress() {
             @Override
@@ -56,7 +56,7 @@ class LeavingNodesTest {
             assertThatThrownBy(() -> replacement.await(member.address(), Duration.ofMillis(300), progress))
                     .hasMessageContaining("still moving");
         }
-        assertThat(reasons).singleElement().asString().contains("keep a voter");
+        assertThat(reasons).singleElement().asString().contains("cannot move");
     }
 
     @Test

@@ -82,7 +82,7 @@ public final class Node implements NodeService {
 
     private Node(NodeIdentity identity, Platform platform, NodeSettings settings, MemoryBudget budget) {
         HeapCheck heap = new HeapCheck(identity.node(), settings.balancing().mostGroups());
-        catalog = new CatalogCache(identity, platform, settings.balancing().replaceAfter(), heap::requireRoom);
+        catalog = new CatalogCache(identity, platform, heap::requireRoom);
         LeaderCache leaderCache = new LeaderCache(catalog::get);
         stalls = new InjectedStalls(catalog::get);
         Network relay = new Relay(identity.node(), platform.network(), catalog::get, settings.relaying());
@@ -147,7 +147,7 @@ public final class Node implements NodeService {
         loops.forEach(services -> services.bus().listen(dispatcher));
         relay.listen(Network.Channel.APPLICATION, dispatcher);
         detours.listen(dispatcher);
-        catalog.start(groups, gateways.getFirst(), clusterClock);
+        catalog.start(groups, gateways.getFirst());
         platform.network().offerCopies(new CopyOfferer(catalog, first.loop(), members::confirmLeadership)::offerTo);
         catalog.whenGroupMoves(leaderCache::moved);
         leaderCache.whenGroupIsUnknown(catalog::refreshSoon);
@@ -164,8 +164,6 @@ public final class Node implements NodeService {
         reporter.start();
         retentions = new RetentionUpdater(catalog, members, clocks);
         first.loop().execute(() -> retentions.keepTicking(first.loop()));
-        // Only a question that was dated when it was sent renews the lease.
-        clusterClock.whenSpanIsFound(catalog::refreshSoon);
         first.loop().execute(clusterClock::keepAsking);
     }
 

@@ -149,7 +149,7 @@ final class StatusCollector {
                         .toList());
         if (isRetired(known) || groups.isFenced()) {
             status.setState(isRetired(known) ? NodeStatus.State.RETIRED : NodeStatus.State.FENCED);
-        } else if (recovering || missing > 0 || !knewItsGroups || catalog.owesFirstLease()) {
+        } else if (recovering || missing > 0 || !knewItsGroups) {
             status.setState(NodeStatus.State.UNCONFIRMED);
         } else {
             boolean waits = status.getGroupsWithoutLeader() > 0 || groups.mayBeSuperseded();
@@ -227,7 +227,6 @@ final class StatusCollector {
                 .setLagging(group.lagging())
                 .setHandingOver(group.handingOver())
                 .addAllSilent(group.silent())
-                .addAllUnaware(group.unaware())
                 .addAllUnreached(group.unreached())
                 .addAllWaitingFor(waitingFor(group))
                 .setLoss(

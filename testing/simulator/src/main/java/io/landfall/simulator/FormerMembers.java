@@ -3,7 +3,6 @@ package io.landfall.simulator;
 import static java.util.Objects.requireNonNull;
 
 import io.landfall.api.GroupStatus;
-import io.landfall.core.directory.BalancingSettings;
 import io.landfall.simulator.Host.Trust;
 import io.landfall.simulator.world.Machine;
 import io.landfall.simulator.world.World;
@@ -33,7 +32,6 @@ final class FormerMembers {
     private final Operator operator;
     private final FaultBudget budget;
     private final Diary diary;
-    private final Duration shortLease;
     private final boolean replacesByItself;
     private final Set<String> groups;
 
@@ -58,8 +56,7 @@ final class FormerMembers {
         this.budget = budget;
         this.diary = diary;
         Duration replaceAfter = plan.settings().balancing().replaceAfter();
-        shortLease = BalancingSettings.shortLease(replaceAfter);
-        replacesByItself = BalancingSettings.lease(replaceAfter).compareTo(TO_LEAVE) < 0;
+        replacesByItself = !replaceAfter.isZero() && replaceAfter.compareTo(TO_LEAVE) < 0;
         groups = cluster.voters().keySet();
     }
 
@@ -108,7 +105,7 @@ final class FormerMembers {
         return operator.join()
                 && world.runUntilSeen(() -> cluster.members().size() > members, TO_LEAVE)
                 && operator.drain(host)
-                && world.runUntilSeen(() -> hasNoVote(host, groupsLed()), TO_LEAVE.plus(shortLease));
+                && world.runUntilSeen(() -> hasNoVote(host, groupsLed()), TO_LEAVE);
     }
 
     private void moveAwayAndSpoil() {

@@ -213,19 +213,6 @@ final class SimulatedCluster implements Host.Observer {
         return awaitedIds().stream().filter(this::hasHad).map(this::host).toList();
     }
 
-    boolean keepsAVoterForTheDead() {
-        return groupsOfMembers()
-                .anyMatch(group -> group.getUnawareList().stream()
-                                .filter(node -> !hasHad(node) || isGone(host(node)))
-                                .count()
-                        > 1);
-    }
-
-    /// A retired machine that was started empty never becomes its node again.
-    private boolean isGone(Host host) {
-        return !host.machine.isUp() || (!isMember(host) && !host.isUp());
-    }
-
     private Stream<GroupStatus> groupsOfMembers() {
         return members.stream().flatMap(host -> host.status().getGroupsList().stream());
     }
@@ -344,14 +331,13 @@ final class SimulatedCluster implements Host.Observer {
     private String describe(Host host) {
         NodeStatus status = host.status();
         String groups = status.getGroupsList().stream()
-                .map(group -> "%n    %-12s term %d, leader %s, applied %d, voters %s%s%s%s"
+                .map(group -> "%n    %-12s term %d, leader %s, applied %d, voters %s%s%s"
                         .formatted(
                                 group.getName(),
                                 group.getTerm(),
                                 group.hasLeader() ? group.getLeader() : "none",
                                 group.getAppliedIndex(),
                                 group.getVotersList(),
-                                group.getUnawareCount() > 0 ? ", kept for " + group.getUnawareList() : "",
                                 group.getCatchingUp() ? ", catching up" : "",
                                 group.getWaitingForCount() > 0 ? ", waiting for " + group.getWaitingForList() : ""))
                 .collect(Collectors.joining());

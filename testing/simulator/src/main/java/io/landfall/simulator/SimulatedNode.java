@@ -28,7 +28,6 @@ import java.util.function.Consumer;
 /// Gives the production [NodeStartup] a simulated process, as `NodeProcess` gives it a real one.
 final class SimulatedNode implements NodeStartup.Parts {
     private final SimulatedProcess process;
-    private final long startNanos;
     private final NodeInfo self;
     private final NodeSettings settings;
     private final long drawnRun;
@@ -46,7 +45,6 @@ final class SimulatedNode implements NodeStartup.Parts {
             Consumer<NodeService> started,
             Consumer<String> stopped) {
         this.process = process;
-        startNanos = process.loops().getFirst().nanoTime();
         this.self = self;
         this.settings = settings;
         drawnRun = NodeIncarnation.draw(process.random());
@@ -142,7 +140,6 @@ final class SimulatedNode implements NodeStartup.Parts {
                 store,
                 new LossWarningFiles(SimulatedFolder.ROOT, process.folder()),
                 process::wallMicros,
-                () -> process.loops().getFirst().nanoTime() - startNanos,
                 process.random(),
                 drawnRun);
         return Node.start(identity, platform, settings, budget);

@@ -14,14 +14,12 @@ import io.landfall.checker.Report;
 import io.landfall.checker.Verdict;
 import io.landfall.checker.facts.Facts;
 import io.landfall.checker.loads.SideLoad;
-import io.landfall.core.directory.BalancingSettings;
 import io.landfall.simulator.world.World;
 import java.io.PrintStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -69,8 +67,6 @@ public final class Simulation {
             return "./landfall simulate --seed " + seed + " --verbose";
         }
     }
-
-    private OptionalLong leaseEndNanos = OptionalLong.empty();
 
     private long turnsEndNanos;
 
@@ -202,7 +198,8 @@ public final class Simulation {
             bookThroughFaults();
             while (!operator.founders().isEmpty()) {
                 int before = operator.founders().size();
-                awaitVoters("a founder is removed", () -> operator.founders().size() < before, operator::attend);
+                awaitWithOperator(
+                        "a founder is removed", () -> operator.founders().size() < before);
             }
             awaitQuiet();
         }
@@ -287,49 +284,23 @@ public final class Simulation {
         }
         turnsEndNanos = world.nowNanos() + LONGEST_TURN.toNanos();
         // Before the census, whose questions could finish what must finish by itself.
-        awaitWithOperator(
-                "everything finishes by itself",
-                () -> cluster.isQuiet() || (cluster.keepsAVoterForTheDead() && cluster.hasNoOpenWork()));
-        if (!cluster.isQuiet()) {
-            awaitVoters("the kept voters leave", cluster::isQuiet, operator::attend);
-        }
+        awaitWithOperator("everything finishes by itself", cluster::isQuiet);
         cluster.members().forEach(Host::hasMetItsPeers);
     }
 
     /// The operator looks in now and then, and acts only on a status that names a dead node. See [Operator#attend].
     private void awaitWithOperator(String what, BooleanSupplier condition) {
+        awaitWithVisits(what, condition, operator::attend);
+    }
+
+    private void awaitWithVisits(String what, BooleanSupplier condition, Runnable visit) {
         long deadline = world.nowNanos() + PATIENCE.toNanos();
         while (!world.runUntilSeen(condition, BETWEEN_VISITS)) {
             if (world.nowNanos() > deadline) {
                 throw new AssertionError("waited in vain until " + what);
             }
-            operator.attend();
-        }
-    }
-
-    /// The patience begins anew for as long as a group may keep a voter.
-    private void awaitVoters(String what, BooleanSupplier condition, Runnable visit) {
-        long deadline = world.nowNanos() + PATIENCE.toNanos();
-        while (!world.runUntilSeen(condition, BETWEEN_VISITS)) {
-            if (isWithinALease()) {
-                deadline = world.nowNanos() + PATIENCE.toNanos();
-            } else if (world.nowNanos() > deadline) {
-                throw new AssertionError("waited in vain until " + what);
-            }
             visit.run();
         }
-    }
-
-    /// A group may keep a voter for one lease in a seed, and only on account of two nodes that really are off.
-    private boolean isWithinALease() {
-        if (!cluster.keepsAVoterForTheDead()) {
-            return false;
-        }
-        if (leaseEndNanos.isEmpty()) {
-            Duration lease = BalancingSettings.lease(plan.settings().balancing().replaceAfter());
-            leaseEndNanos = OptionalLong.of(world.nowNanos() + lease.toNanos() * 11 / 10);
-        }
-        return world.nowNanos() <= leaseEndNanos.getAsLong();
     }
 
     /// The census asks each listed member for its copy, so a group must not be about to leave one. The directory
@@ -344,7 +315,7 @@ public final class Simulation {
             world.runFor(stillness);
             return cluster.isWhole() && cluster.holdings().equals(before);
         };
-        awaitVoters("groups stop moving", isStill, () -> {});
+        awaitWithVisits("groups stop moving", isStill, () -> {});
     }
 
     /// A check of the whole collection conflicts with any reservation that has been left behind.

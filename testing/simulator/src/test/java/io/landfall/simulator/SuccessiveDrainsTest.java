@@ -1,7 +1,6 @@
 package io.landfall.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.api.DrainRequest;
 import io.landfall.api.NodeStatus;
@@ -9,35 +8,16 @@ import io.landfall.simulator.NodeRecoveryTest.Scene;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/// A drain that follows another waits for witnesses no longer because the directory has a new leader.
+/// A drain waits for no node that has missed an earlier one.
 /// All times are simulated.
 class SuccessiveDrainsTest {
     private static final Duration A_WHILE = Duration.ofSeconds(15);
 
     @SuppressWarnings("NullAway.Init") // Each test forms its own.
     private Scene scene;
-
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
-    void theWaitForARetiredNodeDoesNotStartAgain(int seed) {
-        formWithout(seed, 4);
-        drain(4);
-        await("node 4 is retired", () -> isRetired(4), A_WHILE);
-        IntStream.of(0, 1).forEach(this::drain);
-        scene.world.runFor(A_WHILE);
-        assertThat(isRetired(0) && isRetired(1)).as("no witness is kept").isFalse();
-
-        for (int leaders = 0; leaders < 3; leaders++) {
-            restartTheDirectorysLeader();
-            scene.world.runFor(A_WHILE);
-        }
-
-        await("both are retired", () -> isRetired(0) && isRetired(1), A_WHILE);
-    }
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
@@ -59,20 +39,13 @@ class SuccessiveDrainsTest {
         await("node 0 is retired", () -> isRetired(0), Simulation.PATIENCE);
     }
 
-    /// See "A drain's wait for a dead node starts again" among the known issues.
-    @Test
-    void knownIssueTheWaitForADeadNodeStartsAgainWithEachLeader() {
-        formWithout(1, 4);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void twoDrainsDoNotWaitForADeadNode(int seed) {
+        formWithout(seed, 4);
         IntStream.of(0, 1).forEach(this::drain);
-        for (int leaders = 0; leaders < 2; leaders++) {
-            scene.world.runFor(Duration.ofMinutes(7));
-            restartTheDirectorysLeader();
-        }
 
-        boolean areRetired = isRetired(0) && isRetired(1);
-
-        await("one lasting leader retires both", () -> isRetired(0) && isRetired(1), Duration.ofMinutes(13));
-        assertThatThrownBy(() -> assertThat(areRetired).isTrue()).isInstanceOf(AssertionError.class);
+        await("both are retired", () -> isRetired(0) && isRetired(1), A_WHILE.multipliedBy(2));
     }
 
     private void formWithout(int seed, int... dead) {

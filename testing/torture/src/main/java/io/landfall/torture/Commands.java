@@ -60,8 +60,7 @@ final class Commands {
             Path output = Files.createTempFile(nodes.cluster().dir(), "command", ".out");
             Process process = start(arguments, output);
             BooleanSupplier isOver = () -> !process.isAlive() || interrupt.getAsBoolean();
-            boolean removesAVoter = List.of("drain", "replace").contains(arguments.getFirst());
-            var _ = removesAVoter ? run.awaitVoters(nodes.cluster().settings(), isOver) : run.await(isOver);
+            var _ = run.await(isOver);
             int exit = process.destroyForcibly().onExit().join().exitValue();
             var result = new Result(exit, Files.readString(output));
             Files.delete(output);

@@ -32,15 +32,14 @@ final class Placement {
 
     /// Waits until `status` says that any two nodes may fail, which the manual asks for before a disk is risked.
     void awaitFullStrength() {
-        if (!run.awaitVoters(
-                nodes.cluster().settings(), () -> isAtFullStrength(run.watch().health()))) {
+        if (!run.await(() -> isAtFullStrength(run.watch().health()))) {
             throw stuck("the cluster cannot take two failures again");
         }
     }
 
     /// Waits for full strength, and until no group has moved for a while.
     void awaitSettled() {
-        if (!run.awaitVoters(nodes.cluster().settings(), this::isSettled)) {
+        if (!run.await(this::isSettled)) {
             throw stuck("the cluster does not settle at full strength");
         }
     }

@@ -54,7 +54,7 @@ final class Resizings {
     private void drain(int node) {
         run.note("drain " + node);
         findings.require(
-                run.awaitVoters(nodes.cluster().settings(), () -> tryToDrain(node)),
+                run.await(() -> tryToDrain(node)),
                 "node %d was not drained: %s",
                 node,
                 run.watch().describe());

@@ -8,9 +8,7 @@ import io.landfall.checker.Findings;
 import io.landfall.checker.Report;
 import io.landfall.checker.Verdict;
 import io.landfall.local.ClusterException;
-import io.landfall.local.LocalSettings;
 import io.landfall.local.Poll;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +22,6 @@ import java.util.stream.Stream;
 
 /// One torture: its history, and what it finds beside the history.
 final class Run implements AutoCloseable {
-    private static final Duration LONGEST_LEASE = Duration.ofMinutes(10);
 
     private final String name = "t" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
     private final TorturePlan plan;
@@ -98,28 +95,6 @@ final class Run implements AutoCloseable {
     /// Whether something that must happen did so within the plan's patience.
     boolean await(BooleanSupplier condition) {
         return Poll.until(plan.patience(), condition);
-    }
-
-    /// The same for something that needs a voter to leave its group, which may take a lease more.
-    ///
-    /// @param settings those of the cluster's nodes
-    boolean awaitVoters(LocalSettings settings, BooleanSupplier condition) {
-        return await(condition) || (outwaits(leaseOf(settings)) && await(condition));
-    }
-
-    private static Duration leaseOf(LocalSettings settings) {
-        int option = settings.nodeOptions().lastIndexOf("--replace-after");
-        long seconds = option < 0 ? 0 : Long.parseLong(settings.nodeOptions().get(option + 1));
-        return seconds > 0 && seconds < LONGEST_LEASE.toSeconds() ? Duration.ofSeconds(seconds) : LONGEST_LEASE;
-    }
-
-    /// A group may keep a voter for one lease, but only on account of two nodes that do not answer.
-    private boolean outwaits(Duration lease) {
-        if (!watch.keepsAVoterForTheDead()) {
-            return false;
-        }
-        note("a group keeps a voter until the lease of two dead nodes has run out");
-        return Poll.until(lease.multipliedBy(11).dividedBy(10), () -> !watch.keepsAVoterForTheDead());
     }
 
     /// Waits until a node other than `except` leads the group.

@@ -14,9 +14,7 @@ final class Voters {
                 .map(node -> nodes.cluster().node(node).id())
                 .toList();
         findings.require(
-                run.awaitVoters(
-                        nodes.cluster().settings(),
-                        () -> run.watch().allServe() && areInEveryGroup(run.watch(), Set.copyOf(members))),
+                run.await(() -> run.watch().allServe() && areInEveryGroup(run.watch(), Set.copyOf(members))),
                 "not every group has the voters %s: %s",
                 members,
                 run.watch().describe());

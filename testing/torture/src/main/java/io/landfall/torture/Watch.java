@@ -29,18 +29,6 @@ final class Watch implements AutoCloseable {
         return new Health(admins.statuses(addresses, true));
     }
 
-    boolean keepsAVoterForTheDead() {
-        List<NodeStatus> all = statuses();
-        List<Integer> answering =
-                all.stream().map(status -> status.getSelf().getId()).toList();
-        return all.stream()
-                .flatMap(status -> status.getGroupsList().stream())
-                .anyMatch(group -> group.getUnawareList().stream()
-                                .filter(node -> !answering.contains(node))
-                                .count()
-                        > 1);
-    }
-
     Map<Integer, String> addressesById() {
         var byId = new TreeMap<Integer, String>();
         admins.statuses(addresses, false)

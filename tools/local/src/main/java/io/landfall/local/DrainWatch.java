@@ -87,10 +87,7 @@ final class DrainWatch {
             progress.groupsLeft((int) counted);
         }
         if (!retired && counted >= before) {
-            progress.stalled(health.keptVoters()
-                    .or(health::unreached)
-                    .filter(_ -> health.isServing())
-                    .orElseGet(() -> obstacle(health)));
+            progress.stalled(health.unreached().filter(_ -> health.isServing()).orElseGet(() -> obstacle(health)));
         }
     }
 

@@ -73,7 +73,7 @@ public final class Replacement {
                     .filter(group -> group.voters().contains(dead))
                     .count();
             progress.groupsLeft(Math.max(moving, counting));
-            health.keptVoters().filter(said::add).ifPresent(progress::stalled);
+            health.unreached().filter(said::add).ifPresent(progress::stalled);
             boolean retired = health.nodes().stream().anyMatch(node -> node.getId() == dead && node.getRetired());
             return retired && moving + counting == 0 && serving(replacementApi).isPresent();
         });

@@ -19,10 +19,6 @@ public record BalancingSettings(Duration replaceAfter, int movesPerNode, double 
 
     private static final Duration LONGEST_PERIOD = Duration.ofSeconds(5);
 
-    private static final Duration LONGEST_LEASE = Duration.ofMinutes(10);
-
-    private static final Duration LONGEST_SHORT_LEASE = Duration.ofSeconds(30);
-
     public BalancingSettings(Duration replaceAfter, int movesPerNode, double leastLoad) {
         this(replaceAfter, movesPerNode, leastLoad, 1, Integer.MAX_VALUE);
     }
@@ -49,23 +45,6 @@ public record BalancingSettings(Duration replaceAfter, int movesPerNode, double 
 
     public static BalancingSettings defaults() {
         return new BalancingSettings(Duration.ofMinutes(10), 8, 300);
-    }
-
-    /// For how long after the directory's last answer a node may help to start a group that has lost a disk, with no
-    /// word from the directory or the operator. There is a limit also if nobody is ever given up.
-    public static Duration lease(Duration replaceAfter) {
-        return !replaceAfter.isZero() && replaceAfter.compareTo(LONGEST_LEASE) < 0 ? replaceAfter : LONGEST_LEASE;
-    }
-
-    /// The same for a group that has no bad disk to spare. A move waits only this long for a node that is retired.
-    public static Duration shortLease(Duration replaceAfter) {
-        Duration lease = lease(replaceAfter);
-        return lease.compareTo(LONGEST_SHORT_LEASE) < 0 ? lease : LONGEST_SHORT_LEASE;
-    }
-
-    /// Somewhat longer than the short lease, which each node counts by its own clock.
-    public long shortPatienceNanos() {
-        return shortLease(replaceAfter).toNanos() * 11 / 10;
     }
 
     /// How often a node reports to the directory when nothing changes. The directory's patience is counted in these.

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -280,14 +281,9 @@ public final class Catalog {
     /// The group's leader has said that its voters are the members that the catalog wants.
     public record Settled(int group) implements Event {}
 
-    /// Some of the group's voters have missed a change of its members. See [RetainedVoters].
-    ///
-    /// @param kept the witnesses, of which too many may not leave until a later event says so
-    public record Missed(int group, List<Integer> unaware, List<Integer> kept) implements Event {
-        public boolean keepsWitnessesFor(int node) {
-            return !kept.isEmpty() && unaware.contains(node);
-        }
-    }
+    /// Only formats up to 10 made these, and nothing acts on them. They keep their bytes, which are in the history's
+    /// digest.
+    public record Missed(int group, List<Integer> unaware, List<Integer> kept) implements Event {}
 
     /// Comes before the first event of each leader of the directory, so that two histories differ from their fork on.
     ///
@@ -311,7 +307,7 @@ public final class Catalog {
     /// Every peer address that has been on record, with the nodes that have had it.
     private final Map<String, List<Integer>> peerOwners = new HashMap<>();
 
-    private final PendingMoves moves = new PendingMoves();
+    private final Set<Integer> unsettled = new TreeSet<>();
     private Retention retention = Retention.EVERYTHING;
     private int retentionVersion;
     private @Nullable Restore restore;
@@ -364,7 +360,7 @@ public final class Catalog {
         next.replacements.addAll(replacements);
         next.heaps.putAll(heaps);
         next.peerOwners.putAll(peerOwners);
-        next.moves.copy(moves);
+        next.unsettled.addAll(unsettled);
         int made = version;
         for (Event event : events) {
             made++;
@@ -394,7 +390,7 @@ public final class Catalog {
                                     .distinct()
                                     .toList());
                 }
-                case Term _ -> {}
+                case Term _, Missed _ -> {}
                 case Homes homes -> {
                     for (int i = 0; i < homes.groups.size(); i++) {
                         int id = homes.groups.get(i);
@@ -405,11 +401,10 @@ public final class Catalog {
                     next.preferredZones = preferred.zones;
                     next.preferenceVersion = made;
                 }
-                case Settled settled -> next.moves.settle(settled.group);
-                case Missed missed -> next.moves.record(missed, made);
+                case Settled settled -> next.unsettled.remove(settled.group);
                 case Group group -> {
                     if (next.group(group.id) instanceof Group old && !old.members.equals(group.members)) {
-                        next.moves.begin(group.id, old.members);
+                        next.unsettled.add(group.id);
                     }
                     set(next.groups, group.id, group);
                     if (isCollection(group.id)) {
@@ -525,19 +520,9 @@ public final class Catalog {
                 groups.stream().filter(group -> group.members.contains(node)).count();
     }
 
-    /// Whether these voters would survive the loss of any zone, and would not once that node had a vote too.
-    public boolean wouldCrowdAZone(List<Integer> voters, int newcomer) {
-        if (newcomer >= nodes.size() || voters.stream().anyMatch(id -> id >= nodes.size())) {
-            return false;
-        }
-        List<Node> set = new ArrayList<>(voters.stream().map(nodes::get).toList());
-        boolean survives = FailureDomains.survivesAnyZone(set);
-        set.add(nodes.get(newcomer));
-        return survives && !FailureDomains.survivesAnyZone(set);
-    }
-
-    public PendingMoves moves() {
-        return moves;
+    /// The groups whose members have changed since they last settled.
+    List<Integer> unsettled() {
+        return List.copyOf(unsettled);
     }
 
     public List<Setting> portableSettings() {

@@ -147,11 +147,6 @@ final class PlacementDraft {
                 .toList();
     }
 
-    /// Whether the group keeps its witnesses because this node has missed a change of its members.
-    boolean keepsWitnessesFor(Group group, Node node) {
-        return catalog.moves().missed(group.id()).keepsWitnessesFor(node.id());
-    }
-
     List<String> preferredZones() {
         return catalog.preferredZones();
     }

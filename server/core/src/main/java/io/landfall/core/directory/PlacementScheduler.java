@@ -33,7 +33,6 @@ final class PlacementScheduler {
     private final GroupReports groupReports;
     private final HeapCapacity heaps;
     private final RestartedNodes restarted;
-    private final RetainedVoters retainedVoters;
     private final MoveHysteresis hysteresis;
     private final LeaderPlacer leaders;
     private final GroupScanner scanner = new GroupScanner();
@@ -71,7 +70,6 @@ final class PlacementScheduler {
         collectionCounts = new ReplicaCounts(catalog.nodes(), catalog.collections());
         liveness = new NodeLiveness(settings, startNanos);
         groupReports = new GroupReports(settings, catalog.version());
-        retainedVoters = new RetainedVoters(settings, startNanos);
         restarted = new RestartedNodes(catalog);
         heaps = new HeapCapacity(settings);
         catalog.heaps().forEach(heaps::assume);
@@ -93,14 +91,6 @@ final class PlacementScheduler {
     /// That event is logged before the next change, if there is one.
     void beginWith(Event first) {
         opening = List.of(first);
-    }
-
-    void fetched(int node) {
-        retainedVoters.fetched(node, nowNanos);
-    }
-
-    int oldestLeaseMillis() {
-        return retainedVoters.oldestLeaseMillis(catalog, nowNanos);
     }
 
     void advanceTo(long nanos) {
@@ -239,10 +229,6 @@ final class PlacementScheduler {
         liveness.heard(node);
         heaps.reported(node, report.mostGroups());
         recordHeap(node, report.mostGroups());
-        boolean hasCaughtUp = retainedVoters.isNews(node, report, catalog);
-        List<Catalog.Missed> missed = retainedVoters.reported(node, report, catalog);
-        decide(missed);
-        hasNews |= !missed.isEmpty();
         hasNews |= leaders.reported(node, report.condition());
         hasNews |= groupReports.take(report, catalog.groups().size());
         for (ToDirectory.Report.Led led : report.groups()) {
@@ -252,13 +238,7 @@ final class PlacementScheduler {
         boolean weighs = nowNanos - weighedNanos >= settings.periodNanos() * 9 / 10;
         if (weighs || (hasNews && nowNanos - lookedNanos >= BETWEEN_LOOKS_NANOS)) {
             look(weighs);
-        } else if (hasCaughtUp) {
-            releaseWitnesses();
         }
-    }
-
-    private void releaseWitnesses() {
-        decide(retainedVoters.released(catalog, groupReports::isWithout, nowNanos));
     }
 
     /// A heap without a limit needs no record, unless it had one before.
@@ -277,7 +257,6 @@ final class PlacementScheduler {
         List<Catalog.Settled> settled = settled();
         settled.forEach(move -> groupReports.moveEnded(move.group()));
         decide(settled);
-        releaseWitnesses();
         hasNews = false;
         lookedNanos = nowNanos;
         if (weighs) {
@@ -332,7 +311,7 @@ final class PlacementScheduler {
 
     /// From then on, a cold start need not wait for the nodes that these groups have left.
     private List<Catalog.Settled> settled() {
-        return catalog.moves().unsettled().stream()
+        return catalog.unsettled().stream()
                 .filter(group -> groupReports.isSettled(catalog.groups().get(group)))
                 .map(Catalog.Settled::new)
                 .toList();
@@ -359,10 +338,6 @@ final class PlacementScheduler {
         Catalog before = catalog;
         catalog = before.with(events);
         recount(changes, before);
-        // Others vouch for a new node before it has fetched, so its lease begins now.
-        for (int joined = before.nodes().size(); joined < catalog.nodes().size(); joined++) {
-            retainedVoters.fetched(joined, nowNanos);
-        }
         for (Event event : events) {
             if (event instanceof Group group
                     && before.group(group.id()) instanceof Group old

@@ -56,12 +56,11 @@ final class ReplicaBalancer {
             List<Node> leaving = draft.membersOf(group).stream()
                     .filter(node -> node.state() == state)
                     .toList();
-            // One that never arrived is not waited for. Nor is one that keeps the group from settling for a lease.
+            // One that never arrived is not waited for.
             List<Node> free = draft.groupReports.isSettled(group)
                     ? leaving
                     : leaving.stream()
-                            .filter(node -> draft.groupReports.isWithout(group, node.id())
-                                    || draft.keepsWitnessesFor(group, node))
+                            .filter(node -> draft.groupReports.isWithout(group, node.id()))
                             .toList();
             if (!free.isEmpty()) {
                 best(group, free)

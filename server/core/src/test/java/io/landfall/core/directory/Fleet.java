@@ -158,8 +158,6 @@ final class Fleet {
                         node.id(),
                         new Report(
                                 version,
-                                version,
-                                0,
                                 5000,
                                 led.getOrDefault(node.id(), List.of()),
                                 mostGroups.applyAsInt(node.id()),

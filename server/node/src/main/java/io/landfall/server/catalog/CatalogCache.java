@@ -15,7 +15,6 @@ import io.landfall.replication.Groups;
 import io.landfall.replication.loop.Halt;
 import io.landfall.replication.loop.Loop;
 import io.landfall.server.budget.Requester;
-import io.landfall.server.clock.AgeSource;
 import io.landfall.server.common.ClusterIdentity;
 import io.landfall.server.common.NodeIdentity;
 import io.landfall.server.common.Platform;
@@ -23,7 +22,6 @@ import io.landfall.server.gateway.Gateway;
 import io.landfall.server.group.StoredRows;
 import io.landfall.server.messaging.MessageBus;
 import io.landfall.storage.Store;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -66,7 +64,6 @@ public final class CatalogCache {
     private volatile List<Integer> directoryVoters;
     private volatile @Nullable Gateway gateway;
     private volatile @Nullable Groups groups;
-    private volatile @Nullable AgeSource clock;
     private volatile Consumer<Catalog.Group> groupMoved = _ -> {};
 
     /// Each with the run in which the directory had last answered when the move was heard of.
@@ -77,7 +74,6 @@ public final class CatalogCache {
     private final FormerVoters formerVoters = new FormerVoters();
     private final CatalogHistory history;
     private final SplitBrainGuard rivals;
-    private final DirectoryLease contact;
     private final SavedCatalog saved;
     private final CatalogFreshness opinions;
 
@@ -93,8 +89,6 @@ public final class CatalogCache {
     /// From a reminder until the first fetch after the log has been synced for it.
     private volatile boolean probing;
 
-    private volatile DirectoryLease.@Nullable Grant lastGrant;
-    private volatile boolean owesFirstLease;
     /// These belong to the gateway's loop.
     private OptionalLong confirmedNanos = OptionalLong.empty();
 
@@ -105,16 +99,14 @@ public final class CatalogCache {
     private boolean fetchAgain;
 
     /// @param check sees each catalog before it is acted on or saved, and may stop the node
-    public CatalogCache(NodeIdentity identity, Platform platform, Duration replaceAfter, Consumer<Catalog> check) {
+    public CatalogCache(NodeIdentity identity, Platform platform, Consumer<Catalog> check) {
         this.check = check;
         this.self = identity.node();
         this.platform = platform;
-        contact = new DirectoryLease(platform, replaceAfter, SavedCatalog.phaseOf(self));
         opinions = new CatalogFreshness(platform.loops().getFirst()::nanoTime);
         founded = founded(identity);
         wasFormedAsThisProcess = self < identity.founders().size()
                 && identity.founders().get(self).getRun() == platform.drawnRun();
-        owesFirstLease = wasFormedAsThisProcess;
         SizeLimits sizes = new SizeLimits(platform.network().maxMessageBytes());
         history = platform.store().readNow(ROWS, rows -> EventRows.load(StoredRows.view(rows), sizes));
         Collection<Catalog.Event> events = history.from(0);
@@ -122,7 +114,7 @@ public final class CatalogCache {
         catalog = founded.with(events);
         rivals.stopIfStoppedBefore();
         check.accept(catalog);
-        saved = new SavedCatalog(self, platform.store(), contact, catalog.version());
+        saved = new SavedCatalog(self, platform.store(), catalog.version());
         ties = new PlacementCounts(self);
         ties.note(founded.groups());
         ties.note(events);
@@ -181,28 +173,6 @@ public final class CatalogCache {
         return opinions.isEmpty(node) ? lackingOpinions() : List.of();
     }
 
-    /// What came with the directory's latest answer that this node could date. This copy holds that answer.
-    public Optional<DirectoryLease.Grant> lastGrant() {
-        return Optional.ofNullable(lastGrant);
-    }
-
-    /// Call once this node's logs are known to show all the moves that were on record at that time.
-    public synchronized void renewLease(DirectoryLease.Grant grant, Loop loop) {
-        if (contact.renew(grant, requireNonNull(groups))) {
-            StoredRows.then(saveNow(), loop, _ -> owesFirstLease = false);
-        }
-    }
-
-    /// Whether this node has no lease yet, and an answer that could give it one.
-    public boolean couldTakeAFirstLease() {
-        return lastGrant != null && !contact.hasHadALease();
-    }
-
-    /// Whether `init` has formed this process, which has yet to save a lease.
-    public boolean owesFirstLease() {
-        return owesFirstLease;
-    }
-
     /// For when the operator says to go on without the nodes that could have confirmed this copy.
     public void inviteWithout(Set<Integer> nodes) {
         opinions.goOnWithout(nodes);
@@ -239,11 +209,6 @@ public final class CatalogCache {
         return catalog;
     }
 
-    /// The version that this copy would have after a power cut.
-    public int savedVersion() {
-        return saved.version();
-    }
-
     /// Whether the directory has lately confirmed this copy. Call on the gateway's loop.
     public boolean isFresh(long nowNanos) {
         return confirmedNanos.isPresent() && nowNanos - confirmedNanos.getAsLong() < FRESH_NANOS;
@@ -264,12 +229,10 @@ public final class CatalogCache {
         arriving.remove(group);
     }
 
-    public synchronized void start(Groups started, Gateway own, AgeSource agreed) {
-        clock = agreed;
+    public synchronized void start(Groups started, Gateway own) {
         groups = started;
         gateway = own;
-        started.loggedLease().ifPresent(contact::resume);
-        started.consult(new GroupsDirectory(this, contact, own));
+        started.consult(new GroupsDirectory(this, own));
         catalog.groups().forEach(this::place);
         own.loop().execute(() -> poll(own));
         own.loop().execute(() -> saved.start(own.loop()));
@@ -284,7 +247,6 @@ public final class CatalogCache {
     public void refresh(
             Gateway via, Requester requester, long deadlineNanos, Consumer<Catalog> refreshed, Runnable timedOut) {
         long run = requireNonNull(groups).run();
-        Optional<AgeSource.Span> asked = requireNonNull(clock).span();
         via.ask(
                 requester,
                 Catalog.DIRECTORY,
@@ -302,7 +264,6 @@ public final class CatalogCache {
                         }
                         stopAtAnothersAddress();
                         noteAnswered(run, via.loop());
-                        asked.ifPresent(span -> lastGrant = new DirectoryLease.Grant(span, news.oldestLeaseMillis()));
                         refreshed.accept(catalog);
                     } else if (answer instanceof ToGateway.OtherHistory) {
                         // The directory cannot merely be behind a copy.

@@ -20,7 +20,6 @@ final class GroupsDirectory implements Groups.Directory {
     private static final long PLACEMENT_NANOS = SECONDS.toNanos(15);
 
     private final CatalogCache cache;
-    private final DirectoryLease lease;
     private final Gateway own;
     private final CatalogSearch search;
     /// These belong to the gateway's loop.
@@ -28,9 +27,8 @@ final class GroupsDirectory implements Groups.Directory {
 
     private boolean isFetching;
 
-    GroupsDirectory(CatalogCache cache, DirectoryLease lease, Gateway own) {
+    GroupsDirectory(CatalogCache cache, Gateway own) {
         this.cache = cache;
-        this.lease = lease;
         this.own = own;
         search = new CatalogSearch(cache, own);
     }
@@ -76,28 +74,7 @@ final class GroupsDirectory implements Groups.Directory {
     }
 
     @Override
-    public boolean hasRecordedAsUnaware(int group, List<Integer> unaware, List<Integer> voters) {
-        return cache.get().moves().hasRecorded(group, unaware, voters);
-    }
-
-    @Override
-    public Groups.Witnesses witnesses(int group) {
-        Catalog.Missed missed = cache.get().moves().missed(group);
-        return new Groups.Witnesses(missed.kept(), missed.unaware());
-    }
-
-    @Override
-    public boolean wouldCrowdAZone(List<Integer> voters, int newcomer) {
-        return cache.get().wouldCrowdAZone(voters, newcomer);
-    }
-
-    @Override
     public boolean isUnused() {
         return cache.get().collections().isEmpty();
-    }
-
-    @Override
-    public Groups.Lease lease() {
-        return lease.lease();
     }
 }

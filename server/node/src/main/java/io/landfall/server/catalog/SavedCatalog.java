@@ -15,7 +15,6 @@ import io.landfall.storage.Store;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /// Writes this node's catalog to its store, and decides when that needs a flush. Any thread may call.
@@ -45,32 +44,23 @@ final class SavedCatalog {
 
     private final int self;
     private final Store store;
-    private final DirectoryLease lease;
-    private final AtomicInteger savedVersion;
     private int writtenVersion;
     private boolean owesFlush;
 
-    SavedCatalog(int self, Store store, DirectoryLease lease, int version) {
+    SavedCatalog(int self, Store store, int version) {
         this.self = self;
         this.store = store;
-        this.lease = lease;
         writtenVersion = version;
-        savedVersion = new AtomicInteger(version);
     }
 
     /// From 0 to 1, and far apart for any few nodes with neighbouring IDs.
-    static double phaseOf(int node) {
+    private static double phaseOf(int node) {
         return node * GOLDEN_RATIO % 1;
     }
 
     /// Call on that loop.
     void start(Loop loop) {
         loop.schedule((long) (phaseOf(self) * PERIOD_NANOS), () -> endPeriod(loop));
-    }
-
-    /// The version that the catalog would have after a power cut.
-    int version() {
-        return savedVersion.get();
     }
 
     /// Reads on the caller's thread. 0 if the directory has never answered.
@@ -102,11 +92,9 @@ final class SavedCatalog {
 
     private Haste hasteOf(Catalog.Event event, Catalog before) {
         return switch (event) {
-            case Catalog.Homes _ -> Haste.WITH_THE_NEXT_FLUSH;
+            case Catalog.Homes _, Catalog.Missed _ -> Haste.WITH_THE_NEXT_FLUSH;
             case Catalog.Restore _, Catalog.Revocation _ -> Haste.AT_ONCE;
             case Catalog.Settled _, Catalog.Term _, Catalog.PreferredZones _ -> Haste.WITHIN_A_PERIOD;
-            // Witnesses stay until this node has saved a record that names it.
-            case Catalog.Missed missed -> missed.keepsWitnessesFor(self) ? Haste.ONCE_QUIET : Haste.WITHIN_A_PERIOD;
             case Catalog.Group group
             when before.group(group.id()) instanceof Catalog.Group old
                     && old.birth().equals(group.birth()) ->
@@ -143,13 +131,9 @@ final class SavedCatalog {
         }
     }
 
-    /// Completes once all that has been written so far, the lease included, would survive a power cut.
+    /// Completes once all that has been written so far would survive a power cut.
     synchronized CompletableFuture<Void> flush() {
-        int version = writtenVersion;
         owesFlush = false;
-        lease.noteFlush();
-        return store.write(CatalogCache.ROWS, _ -> {})
-                .thenCompose(_ -> store.flush())
-                .thenRun(() -> savedVersion.accumulateAndGet(version, Math::max));
+        return store.write(CatalogCache.ROWS, _ -> {}).thenCompose(_ -> store.flush());
     }
 }

@@ -33,13 +33,9 @@ public final class MedianClock implements AgeSource {
     /// These belong to the post's loop.
     private final Map<Integer, ClockBounds> readings = new HashMap<>();
 
-    private final Map<Integer, Long> readNanos = new HashMap<>();
     private List<Integer> asked = List.of();
-    private Runnable spanFound = () -> {};
 
     private volatile @Nullable ClockBounds median;
-    /// Without old readings, which have since gone by this node's clock, and so are as wrong as that is.
-    private volatile @Nullable ClockBounds recentMedian;
 
     public MedianClock(MessageBus bus, Supplier<Catalog> catalog, LongSupplier wallMicros) {
         this.bus = bus;
@@ -60,18 +56,6 @@ public final class MedianClock implements AgeSource {
         return median != null;
     }
 
-    @Override
-    public Optional<Span> span() {
-        long now = bus.loop().nanoTime();
-        return Optional.ofNullable(recentMedian)
-                .map(bounds -> new Span(bounds.earliest(now), Math.max(bounds.earliest(now), bounds.latest(now))));
-    }
-
-    /// Tells the listener each time that there is a [#span] again. Call before [#keepAsking].
-    public void whenSpanIsFound(Runnable listener) {
-        spanFound = listener;
-    }
-
     /// Call once, on the post's loop. A question's call number is when it was asked, and is never 0.
     public void keepAsking() {
         List<Catalog.Group> groups = catalog.get().groups().stream().toList();
@@ -82,7 +66,6 @@ public final class MedianClock implements AgeSource {
                 .map(Catalog.Group::members)
                 .orElse(List.of());
         readings.keySet().retainAll(asked);
-        readNanos.keySet().retainAll(asked);
         agree();
         ReplyAddress from = new ReplyAddress(bus.self(), INBOX, bus.loop().nanoTime() - startNanos + 1);
         asked.forEach(node -> bus.sendTo(node, INBOX, from, new ToGateway.AskClock()));
@@ -100,7 +83,6 @@ public final class MedianClock implements AgeSource {
                         from.node(),
                         new ClockBounds(reading.least(), reading.most() + 1_000),
                         (old, newer) -> old.and(newer, now));
-                readNanos.put(from.node(), now);
                 agree();
             }
         });
@@ -108,16 +90,6 @@ public final class MedianClock implements AgeSource {
 
     private void agree() {
         median = medianOf(readings.values()).orElse(median);
-        long now = bus.loop().nanoTime();
-        boolean hadNone = recentMedian == null;
-        recentMedian = medianOf(asked.stream()
-                        .filter(node -> readNanos.get(node) instanceof Long read && now - read < LONGEST_ANSWER_NANOS)
-                        .map(readings::get)
-                        .toList())
-                .orElse(null);
-        if (hadNone && recentMedian != null) {
-            spanFound.run();
-        }
     }
 
     /// A majority of the members has reached the lower bound, and a majority has not passed the upper one.

@@ -14,7 +14,6 @@ import java.util.random.RandomGenerator;
 /// @param self the addresses at which this process listens
 /// @param log not yet replayed
 /// @param wallMicros microseconds since 1970; orders rivals by age and dates outcomes. Alone it decides nothing
-/// @param upNanos how long this process has run, also before it had an identity
 /// @param random used only while the node starts, to seed others
 /// @param drawnRun from `NodeRun.draw`, for this process alone. An empty node shows it in its status, so that
 /// `landfall init` can name it.
@@ -26,6 +25,5 @@ public record Platform(
         Store store,
         LossWarnings warnings,
         LongSupplier wallMicros,
-        LongSupplier upNanos,
         RandomGenerator random,
         long drawnRun) {}

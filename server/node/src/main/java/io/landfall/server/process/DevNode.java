@@ -100,7 +100,6 @@ final class DevNode implements Backend {
     }
 
     private Node startNode(List<String> collections) {
-        long startNanos = System.nanoTime();
         Store store;
         FileSharedLog log;
         try {
@@ -123,7 +122,6 @@ final class DevNode implements Backend {
                 store,
                 new LossWarningFiles(folder.root(), new FileTree.Local()),
                 () -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
-                () -> System.nanoTime() - startNanos,
                 new SecureRandom(),
                 0);
         Node node = Node.start(

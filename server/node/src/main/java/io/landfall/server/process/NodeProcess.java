@@ -293,7 +293,6 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
                 store,
                 new LossWarningFiles(folder.root(), new FileTree.Local()),
                 wallMicros,
-                () -> System.nanoTime() - startNanos,
                 new SecureRandom(),
                 drawnRun);
         return Node.start(identity, platform, options.settings(), budget);

@@ -5,8 +5,6 @@ import io.microraft.report.RaftGroupMembers;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /// Moves a group towards its placement, one step a heartbeat, and then its leadership to the home member.
 ///
@@ -15,9 +13,6 @@ import java.util.stream.Stream;
 ///
 /// Nor can it bring back a node that has left, and that may be about to be switched off: it changes no vote until its
 /// placement has been refreshed in its own term, which makes that as new as any that an earlier leader acted on.
-///
-/// While a voter lacks the latest change, it has the directory record that, and keeps three witnesses of the
-/// change.
 final class ConfigChanger {
     private static final int BEATS_BEFORE_PROMOTION = 2;
     private static final int BEATS_BEFORE_GOING_HOME = 12;
@@ -38,7 +33,6 @@ final class ConfigChanger {
     private int beatsBeforeNextRefresh;
     private long cutsWorkOffAt = Long.MAX_VALUE;
     private boolean refreshed;
-    private List<Integer> unaware = List.of();
 
     ConfigChanger(RaftMember member, RaftLeader leader, ProgressTracker followers, LeadershipTransfer transfer) {
         this.member = member;
@@ -46,11 +40,6 @@ final class ConfigChanger {
         this.followers = followers;
         this.transfer = transfer;
         worker = member.worker();
-    }
-
-    /// The nodes that the directory has yet to record as unaware, or on whose account no voter may leave.
-    List<Integer> unaware() {
-        return unaware;
     }
 
     /// The learners that this node cannot call. The directory may well hear from them, and so would wait for ever.
@@ -61,7 +50,6 @@ final class ConfigChanger {
     }
 
     void step() {
-        unaware = List.of();
         MemberLog log = member.log();
         Configuration members = log.latestMembers();
         Groups.Placement placement = member.placement();
@@ -89,96 +77,29 @@ final class ConfigChanger {
                 return Optional.of(members.without(learner));
             }
         }
-        if (members.voters().size() > wanted.size()) {
-            return mayLeave(members, wanted).stream()
-                    .filter(voter -> voter != worker.self())
-                    .min(Comparator.comparingInt(followers::goodBeats))
-                    .map(members::without)
-                    .filter(this::couldCommit)
-                    // A node on whose account the witnesses stay may be wanted again,
-                    // and can catch up only as a member.
-                    .or(() -> withALearner(members, wanted.stream().filter(unaware::contains)));
-        }
-        if (members.voters().containsAll(wanted) || !isPlacementRefreshed()) {
+        boolean hasTooMany = members.voters().size() > wanted.size();
+        if ((!hasTooMany && members.voters().containsAll(wanted)) || !isPlacementRefreshed()) {
             return Optional.empty();
         }
-        // This asks for the record, which is then there by the time that the new member has caught up.
-        boolean isRecorded = learners.isEmpty() || hasTheLackingOnRecord(members);
+        if (hasTooMany) {
+            return members.voters().stream()
+                    .filter(voter -> !wanted.contains(voter) && voter != worker.self())
+                    .min(Comparator.comparingInt(followers::goodBeats))
+                    .map(members::without)
+                    .filter(this::couldCommit);
+        }
         for (int learner : learners) {
-            if (members.voters().size() == wanted.size()
-                    && worker.wouldCrowdAZone(members.voters(), learner)
-                    && (!isRecorded || wouldStayCrowded(members, wanted, learner))) {
-                continue;
-            }
             if (followers.goodBeats(learner) >= BEATS_BEFORE_PROMOTION
                     || followers.followsFromAfar(learner)
                     || followers.isLevel(learner)) {
                 return Optional.of(members.withVoter(learner)).filter(this::couldCommit);
             }
         }
-        return withALearner(members, wanted.stream());
-    }
-
-    private static Optional<Configuration> withALearner(Configuration members, Stream<Integer> candidates) {
         boolean hasRoom = members.learners().size() < RaftGroupMembers.MAX_LEARNER_COUNT;
-        return candidates
+        return wanted.stream()
                 .filter(node -> hasRoom && !members.all().contains(node))
                 .findFirst()
                 .map(members::withLearner);
-    }
-
-    /// A zone may have half of the votes for the moment that a swap takes, but not for a lease.
-    private boolean wouldStayCrowded(Configuration members, List<Integer> wanted, int learner) {
-        List<Integer> free = notKept(members, wanted);
-        return members.voters().stream().anyMatch(voter -> !wanted.contains(voter) && !free.contains(voter))
-                && free.stream()
-                        .allMatch(voter ->
-                                worker.wouldCrowdAZone(members.without(voter).voters(), learner));
-    }
-
-    /// An earlier leader may have had witnesses named, which only a refreshed placement is sure to show.
-    private List<Integer> mayLeave(Configuration members, List<Integer> wanted) {
-        return isPlacementRefreshed() && hasTheLackingOnRecord(members) ? notKept(members, wanted) : List.of();
-    }
-
-    private boolean hasTheLackingOnRecord(Configuration members) {
-        List<Integer> lacking = lacking(members, members.voters());
-        boolean isRecorded = lacking.isEmpty() || worker.hasRecordedAsUnaware(member, lacking, members.voters());
-        unaware = isRecorded ? List.of() : lacking;
-        return isRecorded;
-    }
-
-    /// The unwanted voters that are not kept as witnesses. If there are none, it notes on whose account.
-    ///
-    /// A change that one node has missed has four witnesses, so one may leave. If two have, all three must stay.
-    /// One of the two that has caught up is the fourth, also if no later record names it.
-    private List<Integer> notKept(Configuration members, List<Integer> wanted) {
-        Groups.Witnesses witnesses = worker.witnesses(member);
-        List<Integer> stillUnaware = lacking(members, witnesses.unaware());
-        int mostUnaware = members.voters().containsAll(witnesses.kept()) ? 1 : 0;
-        Predicate<Integer> isWitness = voter -> witnesses.kept().contains(voter)
-                || (!witnesses.kept().isEmpty()
-                        && witnesses.unaware().contains(voter)
-                        && !stillUnaware.contains(voter));
-        List<Integer> free = members.voters().stream()
-                .filter(voter -> !wanted.contains(voter))
-                .filter(voter -> !isWitness.test(voter)
-                        || stillUnaware.stream()
-                                        .filter(node -> !node.equals(voter))
-                                        .count()
-                                <= mostUnaware)
-                .toList();
-        unaware = free.isEmpty() ? stillUnaware : List.of();
-        return free;
-    }
-
-    /// Those that lack the latest change, or are silent and so would lack the next.
-    private List<Integer> lacking(Configuration members, List<Integer> nodes) {
-        return nodes.stream()
-                .filter(node -> node != worker.self())
-                .filter(node -> !followers.holds(new Peer(node), members.index())
-                        || !followers.answeredWithin(new Peer(node), TimeoutTicks.SILENCE))
-                .toList();
     }
 
     private boolean isPlacementRefreshed() {

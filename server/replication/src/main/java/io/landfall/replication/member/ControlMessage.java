@@ -17,7 +17,6 @@ sealed interface ControlMessage {
     /// @param applied the last entry in the member's state, which is committed and may be ahead of its log
     /// @param lacks a log that holds all that the member has lost, or an empty one if it has lost nothing
     /// @param intact whether it is trusted and its log has reached its floor, so that it has forgotten nothing
-    /// @param lease its node's, which may have been replaced unawares once that has ended
     record Answer(
             long nonce,
             int round,
@@ -28,8 +27,7 @@ sealed interface ControlMessage {
             LogEnd lacks,
             Configuration committed,
             Configuration latest,
-            boolean intact,
-            Groups.Lease lease)
+            boolean intact)
             implements ControlMessage {
         boolean lostData() {
             return !lacks.equals(LogEnd.EMPTY);
@@ -81,14 +79,7 @@ sealed interface ControlMessage {
                 ValueCodec.writeEnd(out.writeBoolean(answer.trusted), answer.lacks.term(), answer.lacks.index());
                 ValueCodec.writeMembers(out, answer.committed);
                 ValueCodec.writeMembers(out, answer.latest);
-                out.writeBoolean(answer.intact)
-                        .writeLong(answer.lease.since())
-                        .writeLong(answer.lease.allSince())
-                        .writeLong(answer.lease.length())
-                        .writeLong(answer.lease.shortSince())
-                        .writeLong(answer.lease.shortLength())
-                        .writeLong(answer.lease.clock())
-                        .writeLong(answer.lease.up());
+                out.writeBoolean(answer.intact);
             }
             case Confirmed(long nonce, LogEnd entry) ->
                 ValueCodec.writeEnd(out.writeByte(FIRST_KIND + 2).writeLong(nonce), entry.term(), entry.index());
@@ -134,15 +125,7 @@ sealed interface ControlMessage {
                         ValueCodec.readEnd(in),
                         ValueCodec.readMembers(in),
                         ValueCodec.readMembers(in),
-                        in.readBoolean(),
-                        new Groups.Lease(
-                                in.readLong(),
-                                in.readLong(),
-                                in.readLong(),
-                                in.readLong(),
-                                in.readLong(),
-                                in.readLong(),
-                                in.readLong()));
+                        in.readBoolean());
             case 2 -> new Confirmed(in.readLong(), ValueCodec.readEnd(in));
             case 3 -> new CopyOffer(in.readInt(), ValueCodec.readPoint(in));
             case 4 -> new PageRequest(in.readLong(), in.readInt());

@@ -9,7 +9,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +23,6 @@ public final class LogReplay implements SharedLog.BlockReader {
     private long unweighedBytes;
     private boolean isShortOfHeap;
     private NodeIncarnation.Saved lastRun = NodeIncarnation.Saved.NOTHING;
-    private OptionalLong lastLease = OptionalLong.empty();
 
     public LogReplay() {
         this(Long.MAX_VALUE);
@@ -121,7 +119,7 @@ public final class LogReplay implements SharedLog.BlockReader {
                 continue;
             }
             if (kind == RecordKind.LEASE) {
-                lastLease = OptionalLong.of(in.readLong());
+                in.skipBytes(Long.BYTES);
                 continue;
             }
             Found found = groups.computeIfAbsent(group, _ -> new Found());
@@ -210,10 +208,6 @@ public final class LogReplay implements SharedLog.BlockReader {
 
     public NodeIncarnation.Saved lastRun() {
         return lastRun;
-    }
-
-    public OptionalLong lastLease() {
-        return lastLease;
     }
 
     Map<Integer, Found> groups() {

@@ -178,7 +178,6 @@ final class MemberLog {
         }
         beginWrite();
         boolean wasBelowFloor = isBelowFloor();
-        Configuration before = latestMembers();
         for (LogEntry entry : entries) {
             RowBuffer out = RecordKind.beginEntry(writer.rows(), group, entry.getIndex(), knownCommitted);
             int offset = out.size();
@@ -188,9 +187,6 @@ final class MemberLog {
                 ValueCodec.writeEntry(writer.bytes(), entry);
             }
             index.add(entry, lastWrite, offset, writer.rows().size() - offset);
-        }
-        if (!latestMembers().equals(before)) {
-            writer.noteChangeOfMembers();
         }
         noteAppended(wasBelowFloor, knownCommitted);
     }
@@ -231,7 +227,6 @@ final class MemberLog {
         recordedAt = Math.min(recordedAt, committed);
         resets++;
         writeBase(RecordKind.RESET, point);
-        writer.noteChangeOfMembers();
         if (wasBelowFloor) {
             lastCatchingUp = lastWrite;
         }

@@ -313,10 +313,6 @@ final class MicroRaftAdapter
         }
     }
 
-    boolean lacksCommittedEntries() {
-        return log.committed() < heardCommitted;
-    }
-
     /// A sound follower lacks committed entries too, for moments.
     boolean isLagging() {
         return ticksSinceLevel >= TimeoutTicks.LEADER_TIMEOUT && !holdsAllCommitted();

@@ -358,10 +358,6 @@ final class RaftLeader implements Leadership {
                 .toList();
     }
 
-    List<Integer> unaware() {
-        return configChanger.unaware();
-    }
-
     List<Integer> unreached() {
         return configChanger.unreached();
     }

@@ -565,15 +565,11 @@ final class RaftMember {
                 known == Peer.NOBODY && consensus != null && worker.now() < successorDueAt,
                 log.hardState().term(),
                 log.awaitedVoters(placement == null ? log.latestMembers().all() : placement.members()),
-                log.latestMembers().voters().size(),
-                log.latestMembers().learners(),
                 machine.appliedIndex(),
                 isCatchingUp(),
-                consensus != null && consensus.lacksCommittedEntries(),
                 consensus != null && consensus.isLagging(),
                 isNewcomer(),
                 silent(),
-                leader() instanceof RaftLeader leader ? leader.unaware() : List.of(),
                 leader() instanceof RaftLeader leader ? leader.unreached() : List.of(),
                 recovery.blockage());
     }

@@ -21,5 +21,4 @@ public record RaftServices(
         DiskMonitor disk,
         HealthMonitor health,
         GroupChangeLog changes,
-        UnloggedLease lease,
         RaftCounters counters) {}

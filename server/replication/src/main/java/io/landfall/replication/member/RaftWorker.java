@@ -82,11 +82,7 @@ public final class RaftWorker {
         this.services = services;
         this.random = random;
         writer = new LogWriter(
-                loop,
-                services.log(),
-                services.disk(),
-                services.lease(),
-                services.settings().heapLogBytes() / loopCount);
+                loop, services.log(), services.disk(), services.settings().heapLogBytes() / loopCount);
         bytesPerHeapMark = services.settings().heapLogBytes() / loopCount / HEAP_MARKS;
         double copyNanosPerByte = 1e9 * loopCount / services.settings().copyBytesPerSecond();
         catchUpThrottle = new CatchUpThrottle(loop, LEAST_FEED_SHARE / copyNanosPerByte);
@@ -165,18 +161,6 @@ public final class RaftWorker {
                 }));
     }
 
-    boolean hasRecordedAsUnaware(RaftMember member, List<Integer> unaware, List<Integer> voters) {
-        return directory.hasRecordedAsUnaware(member.group(), unaware, voters);
-    }
-
-    Groups.Witnesses witnesses(RaftMember member) {
-        return directory.witnesses(member.group());
-    }
-
-    boolean wouldCrowdAZone(List<Integer> voters, int newcomer) {
-        return directory.wouldCrowdAZone(voters, newcomer);
-    }
-
     void search(RaftMember member, Consumer<Groups.Whereabouts> found) {
         directory.search(member.group(), whereabouts -> loop.execute(() -> found.accept(whereabouts)));
     }
@@ -187,10 +171,6 @@ public final class RaftWorker {
 
     boolean isUnused() {
         return directory.isUnused();
-    }
-
-    Groups.Lease lease() {
-        return directory.lease();
     }
 
     private RaftMember add(int group, MemberLog log, Groups.@Nullable Placement placement) {
@@ -235,11 +215,6 @@ public final class RaftWorker {
     public void probeLog(Runnable durable) {
         incarnation().write(writer);
         writer.whenDurable(durable);
-    }
-
-    /// Any thread may call.
-    public CompletableFuture<Void> lastChangeOfMembers() {
-        return writer.lastChangeOfMembers();
     }
 
     public void stepDownAbruptly() {

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -186,11 +185,6 @@ public final class SoloGroups implements Groups {
     }
 
     @Override
-    public CompletableFuture<Void> whenMembersAreDurable() {
-        return CompletableFuture.completedFuture(null);
-    }
-
-    @Override
     public CompletableFuture<Map<Integer, Long>> lags() {
         return CompletableFuture.completedFuture(Map.of());
     }
@@ -198,14 +192,6 @@ public final class SoloGroups implements Groups {
     @Override
     public CompletableFuture<Set<Integer>> closedNodes(int group) {
         return CompletableFuture.completedFuture(Set.of());
-    }
-
-    @Override
-    public void logLease(long since) {}
-
-    @Override
-    public OptionalLong loggedLease() {
-        return OptionalLong.empty();
     }
 
     @Override

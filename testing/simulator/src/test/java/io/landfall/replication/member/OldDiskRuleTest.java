@@ -155,17 +155,7 @@ class OldDiskRuleTest {
             answer(List.of(2, 3, 4), BEST);
             LogEnd none = LogEnd.EMPTY;
             var empty = new ControlMessage.Answer(
-                    ask.nonce(),
-                    ask.round(),
-                    0,
-                    none,
-                    none,
-                    false,
-                    none,
-                    members,
-                    members,
-                    false,
-                    Groups.Lease.ENDLESS);
+                    ask.nonce(), ask.round(), 0, none, none, false, none, members, members, false);
             group.tell(1, LATER_RUN, empty, Fences.NONE);
         }
         assertThat(group.status().waitingFor()).isEmpty();
@@ -251,17 +241,7 @@ class OldDiskRuleTest {
         for (int times = 0; times < 30; times++) {
             ControlMessage.Ask ask = group.lastSent(ControlMessage.Ask.class);
             var trusted = new ControlMessage.Answer(
-                    ask.nonce(),
-                    ask.round(),
-                    TERM,
-                    SHORTER,
-                    LogEnd.EMPTY,
-                    true,
-                    LogEnd.EMPTY,
-                    members,
-                    members,
-                    false,
-                    Groups.Lease.ENDLESS);
+                    ask.nonce(), ask.round(), TERM, SHORTER, LogEnd.EMPTY, true, LogEnd.EMPTY, members, members, false);
             List.of(1, 2, 3).forEach(node -> group.tell(node, trusted));
         }
         assertThat(group.status().catchingUp()).isFalse();
@@ -316,8 +296,7 @@ class OldDiskRuleTest {
                             LogEnd.EMPTY,
                             members,
                             members,
-                            false,
-                            Groups.Lease.ENDLESS));
+                            false));
         }
         assertThat(group.status().blockage())
                 .isEqualTo(new Groups.Blockage(Groups.Blockage.Cause.ENTRIES_MISSING, List.of(4)));
@@ -393,8 +372,7 @@ class OldDiskRuleTest {
                         LogEnd.EMPTY,
                         members,
                         members,
-                        false,
-                        Groups.Lease.ENDLESS),
+                        false),
                 known));
     }
 

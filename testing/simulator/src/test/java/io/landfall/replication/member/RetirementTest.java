@@ -3,7 +3,6 @@ package io.landfall.replication.member;
 import static io.landfall.replication.member.ScriptedGroup.FOUNDERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.landfall.replication.Groups;
 import io.landfall.replication.Groups.Tie;
 import java.time.Duration;
 import java.util.List;
@@ -127,16 +126,6 @@ class RetirementTest {
         group.tell(
                 1,
                 new ControlMessage.Answer(
-                        ask.nonce(),
-                        ask.round(),
-                        end.term(),
-                        end,
-                        end,
-                        true,
-                        LogEnd.EMPTY,
-                        REMOVAL,
-                        REMOVAL,
-                        false,
-                        Groups.Lease.ENDLESS));
+                        ask.nonce(), ask.round(), end.term(), end, end, true, LogEnd.EMPTY, REMOVAL, REMOVAL, false));
     }
 }

@@ -3,17 +3,13 @@ package io.landfall.simulator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.primitives.Longs;
 import io.landfall.api.DrainRequest;
 import io.landfall.api.GroupStatus;
 import io.landfall.core.directory.BalancingSettings;
-import io.landfall.server.catalog.CatalogCache;
 import io.landfall.server.common.NodeSettings;
 import io.landfall.simulator.NodeRecoveryTest.Scene;
 import io.landfall.simulator.world.Machine;
 import io.landfall.simulator.world.SimulatedDisk;
-import io.landfall.simulator.world.SimulatedProcess;
-import io.landfall.storage.Store;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -24,15 +20,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/// A cold start takes no voter to have a lease that the directory has let run out. [FormerClusterTest] shows what the
-/// lease is for. All times are simulated.
-class LeaseTest {
+/// Cold starts beside wrong clocks and late founders. All times are simulated.
+class ColdStartTimingTest {
     private static final Duration A_WHILE = Duration.ofSeconds(15);
-    private static final Duration LEASE = Duration.ofMinutes(5);
-    private static final Duration OVER_A_LEASE = Duration.ofMinutes(6);
+    private static final Duration REPLACE_AFTER = Duration.ofMinutes(5);
+    private static final Duration LONG_ABSENCE = Duration.ofMinutes(6);
     private static final List<Integer> FOUNDERS = List.of(0, 1, 2, 3, 4);
     private static final List<Integer> THE_TWO = List.of(3, 4);
-    private static final byte[] LEASE_ROW = {'t'};
 
     @SuppressWarnings("NullAway.Init") // Each test forms its own.
     private Scene scene;
@@ -42,22 +36,22 @@ class LeaseTest {
     void twoClocksThatStoodStillStartNoFormerClusterIfTheirNodesMissAPeer() {
         form();
         THE_TWO.forEach(this::switchOff);
-        scene.world.runFor(OVER_A_LEASE);
+        scene.world.runFor(LONG_ABSENCE);
         moveOnAndSpoilTheOtherThree();
-        THE_TWO.forEach(node -> setClock(node, OVER_A_LEASE.negated()));
+        THE_TWO.forEach(node -> setClock(node, LONG_ABSENCE.negated()));
         scene.world.wires().loseDetours();
         THE_TWO.forEach(node -> scene.world.wires().cutBothWays(node, 1));
 
         assertThatTheFoundersStartNothing();
     }
 
-    /// The two miss a peer when they date their leases. Every clock is right at the cold start.
+    /// The two miss a peer while their clocks are ahead. Every clock is right at the cold start.
     @Test
-    void norDoTwoClocksThatWereAheadWhenTheLeasesBegan() {
+    void twoClocksThatWereAheadStartNoFormerCluster() {
         form();
         for (int node : THE_TWO) {
             host(node).machine.crash();
-            setClock(node, OVER_A_LEASE);
+            setClock(node, LONG_ABSENCE);
             scene.world.wires().loseDetours();
             scene.world.wires().cutBothWays(node, 1);
             host(node).start();
@@ -66,7 +60,7 @@ class LeaseTest {
         scene.world.runFor(A_WHILE);
         THE_TWO.forEach(this::switchOff);
         scene.world.wires().heal();
-        scene.world.runFor(OVER_A_LEASE);
+        scene.world.runFor(LONG_ABSENCE);
         moveOnAndSpoilTheOtherThree();
         THE_TWO.forEach(node -> setClock(node, Duration.ZERO));
 
@@ -78,7 +72,7 @@ class LeaseTest {
     void norDoTwoFoundersThatWereFormedLate() {
         form(cluster ->
                 THE_TWO.forEach(node -> cluster.host(node).machine.process().pause()));
-        scene.world.runFor(OVER_A_LEASE);
+        scene.world.runFor(LONG_ABSENCE);
         THE_TWO.forEach(node -> scene.world.wires().unplug(node));
         THE_TWO.forEach(node -> host(node).machine.process().resume());
         scene.world.runFor(A_WHILE);
@@ -95,7 +89,7 @@ class LeaseTest {
     void twoEmptyDisksNeedOneOrderWhateverTwoClocksShow(int minutes) {
         form();
         THE_TWO.forEach(node -> setClock(node, Duration.ofMinutes(minutes)));
-        scene.world.runFor(OVER_A_LEASE);
+        scene.world.runFor(LONG_ABSENCE);
         scene.cluster.switchOff();
         List.of(0, 1).forEach(node -> host(node).machine.wipeDisk());
         FOUNDERS.forEach(node -> host(node).start());
@@ -110,27 +104,6 @@ class LeaseTest {
         List.of(0, 1).forEach(node -> host(node).machine.wipeDisk());
         FOUNDERS.forEach(node -> host(node).start());
         scene.awaitWholeAfterOneOrder();
-    }
-
-    /// The pause begins while an answer is on its way. Afterwards the node can read most clocks, but no later
-    /// question reaches the directory.
-    @Test
-    void anAnswerThatIsTakenInAfterALongPauseIsDatedByItsQuestion() {
-        for (int millis = 0; millis < 5000; millis += 500) {
-            form();
-            List.of(0, 1, 2, 3).forEach(node -> scene.world.wires().delay(node, 4, Duration.ofMillis(700)));
-            scene.world.runFor(Duration.ofMillis(millis));
-            SimulatedProcess paused = host(4).machine.process();
-            long pausedMicros = paused.wallMicros();
-            paused.pause();
-            scene.world.runFor(LEASE.dividedBy(5));
-            scene.world.wires().loseDetours();
-            scene.world.wires().cut(4, directoryLeader());
-            paused.resume();
-            scene.world.runFor(A_WHILE);
-            byte[] date = paused.store().readNow(CatalogCache.ROWS, rows -> rows.get(Store.Table.STATE, LEASE_ROW));
-            assertThat(Longs.fromByteArray(requireNonNull(date))).isLessThanOrEqualTo(pausedMicros);
-        }
     }
 
     /// The directory waits for the dead node, and the collection only for the directory.
@@ -212,21 +185,13 @@ class LeaseTest {
     private void form(Consumer<SimulatedCluster> atInit) {
         NodeSettings usual = NodeSettings.defaults();
         BalancingSettings balancing =
-                new BalancingSettings(LEASE, 8, usual.balancing().leastLoad());
+                new BalancingSettings(REPLACE_AFTER, 8, usual.balancing().leastLoad());
         NodeSettings settings = new NodeSettings(
                 usual.protocol(), usual.raft(), usual.maxTimeout(), usual.maxHold(), balancing, usual.relaying());
         scene = new Scene(1, 5, settings, begun -> atInit.accept(begun.cluster));
         scene.world.runFor(A_WHILE);
         List.of("a", "b", "c").forEach(scene.workload::create);
         scene.world.runFor(A_WHILE);
-    }
-
-    private int directoryLeader() {
-        return host(0).status().getGroupsList().stream()
-                .filter(group -> group.getName().equals("directory/0"))
-                .findFirst()
-                .orElseThrow()
-                .getLeader();
     }
 
     private void switchOff(int node) {
