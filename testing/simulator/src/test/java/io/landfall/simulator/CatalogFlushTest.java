@@ -6,6 +6,7 @@ import io.landfall.server.common.NodeSettings;
 import io.landfall.simulator.NodeRecoveryTest.Scene;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -19,11 +20,18 @@ class CatalogFlushTest {
     }
 
     @Test
-    void idleNodesFlushNothing() {
+    void nodesThatStartedTogetherFlushTheirIdleStoresInTurnsAndOnceAMinuteAtLeast() {
         scene.world.runFor(Duration.ofSeconds(20));
         List<Long> first = flushes();
-        scene.world.runFor(Duration.ofSeconds(190));
-        assertThat(flushes()).isEqualTo(first);
+        for (int second = 0; second < 190; second++) {
+            List<Long> before = flushes();
+            scene.world.runFor(Duration.ofSeconds(1));
+            List<Long> after = flushes();
+            assertThat(IntStream.range(0, 5).filter(node -> after.get(node) > before.get(node)))
+                    .hasSizeLessThan(3);
+        }
+        List<Long> last = flushes();
+        assertThat(IntStream.range(0, 5)).allMatch(node -> last.get(node) - first.get(node) >= 3);
     }
 
     private List<Long> flushes() {

@@ -50,7 +50,6 @@ class HandoverAcrossCellsTest {
             world.runFor(Duration.ofSeconds(2));
         }
         cluster.switchOff();
-        System.out.println("OUT " + longestNanos);
         assertThat(Duration.ofNanos(longestNanos)).isPositive().isLessThan(Duration.ofMillis(600));
     }
 

@@ -34,11 +34,13 @@ final class SavedCatalog {
     }
 
     private static final byte[] ANSWERED_ROW = {'r'};
+    private static final byte[] PROBE_ROW = {'t'};
 
     /// A write is buffered whole. A crash between two leaves a true prefix, as a peer that is behind could have given.
     private static final int MOST_EVENTS_IN_A_WRITE = 50_000;
 
     private static final long PERIOD_NANOS = SECONDS.toNanos(5);
+    private static final int MOST_PERIODS_WITHOUT_A_FLUSH = 12;
     private static final long QUIET_NANOS = MILLISECONDS.toNanos(200);
     private static final double GOLDEN_RATIO = 0.6180339887;
 
@@ -46,6 +48,7 @@ final class SavedCatalog {
     private final Store store;
     private int writtenVersion;
     private boolean owesFlush;
+    private int periodsSinceFlush;
 
     SavedCatalog(int self, Store store, int version) {
         this.self = self;
@@ -120,7 +123,15 @@ final class SavedCatalog {
         }
     }
 
+    /// A store that hangs shows only in work that does not end, and an idle node has no other. Only a flush that has
+    /// a row to write reaches the disk.
+    private synchronized void probe() {
+        var _ = store.write(CatalogCache.ROWS, rows -> rows.put(Store.Table.STATE, PROBE_ROW, new byte[1]));
+        owesFlush |= ++periodsSinceFlush >= MOST_PERIODS_WITHOUT_A_FLUSH;
+    }
+
     private void endPeriod(Loop loop) {
+        probe();
         flushIfOwed(loop);
         loop.schedule(PERIOD_NANOS, () -> endPeriod(loop));
     }
@@ -134,6 +145,7 @@ final class SavedCatalog {
     /// Completes once all that has been written so far would survive a power cut.
     synchronized CompletableFuture<Void> flush() {
         owesFlush = false;
+        periodsSinceFlush = 0;
         return store.write(CatalogCache.ROWS, _ -> {}).thenCompose(_ -> store.flush());
     }
 }

@@ -57,7 +57,7 @@ final class GroupStateMachine implements StateMachine, OpenRequests.Handler {
     private int messagesLed;
     private long revisionAtLastLook = -1;
 
-    /// The last four nodes that asked this leader anything, each as its ID plus one, in 16 bits.
+    /// The last four nodes that asked while this member led or knew no leader, each as its ID plus one, in 16 bits.
     private long lastAskers;
 
     GroupStateMachine(int group, LoopServices services, LoopGroupContext host, Replica replica, Runnable whenClosed) {
@@ -101,6 +101,9 @@ final class GroupStateMachine implements StateMachine, OpenRequests.Handler {
             noteAsker(letter.from().node());
             return runner.receive(letter.from(), letter.message());
         } else if (leader != bus.self()) {
+            if (leader < 0) {
+                noteAsker(letter.from().node());
+            }
             bus.redirect(letter, group, leader);
         } else {
             keepIfThereIsRoom(letter);
@@ -114,8 +117,8 @@ final class GroupStateMachine implements StateMachine, OpenRequests.Handler {
         }
     }
 
-    /// The end of a term drops the requests that were open. A node that is no member would find that out from its next
-    /// request, which in a large cluster may be far off, or from half a second of silence.
+    /// The end of a term drops the requests that were open, and so does a member that knows no leader. A node that is
+    /// no member would learn of the next from a later request, or from half a second of silence.
     private void tellLastAskers() {
         for (; lastAskers != 0; lastAskers >>>= Character.SIZE) {
             int node = (char) lastAskers - 1;
@@ -270,7 +273,7 @@ final class GroupStateMachine implements StateMachine, OpenRequests.Handler {
     public void leaderChanged(int node) {
         leader = node;
         leaderCache.seen(group, node);
-        if (node >= 0 && node != bus.self()) {
+        if (node >= 0) {
             tellLastAskers();
         }
         if (node != bus.self()) {
