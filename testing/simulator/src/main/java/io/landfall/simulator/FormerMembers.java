@@ -20,7 +20,7 @@ import java.util.Set;
 /// disks are emptied or restored, and the nodes start in any order.
 ///
 /// The [Nemesis] loses one node at a time, and counts every bad disk. Here two go at once, and a node that has left
-/// all its groups may be emptied without counting, as the promise allows.
+/// all its groups may be emptied or restored without counting, as the promise allows.
 final class FormerMembers {
     private static final Duration TO_LEAVE = Duration.ofSeconds(30);
     private static final Duration FOR_STATUSES = Duration.ofSeconds(1);
@@ -88,8 +88,9 @@ final class FormerMembers {
             if (world.chance(0.5)) {
                 Collections.shuffle(aware, world.random());
             }
-            aware.subList(0, 2).forEach(host -> host.machine.wipeDisk());
-            aware.subList(2, 4)
+            int emptied = world.pick(List.of(2, 2, 1, 0));
+            aware.subList(0, emptied).forEach(host -> host.machine.wipeDisk());
+            aware.subList(emptied, 4)
                     .forEach(host -> host.machine.restoreDisk(
                             requireNonNull(backups.get(host)).getFirst()));
             aware.forEach(host -> budget.distrust(host, Trust.BAD));
@@ -236,7 +237,7 @@ final class FormerMembers {
             if (!world.chance(isAimed ? 0.9 : 0.5) || (!hasLeft && ++present > FaultBudget.MAX_BAD_DISKS)) {
                 continue;
             }
-            if (backups.containsKey(host) && world.chance(hasLeft ? 0.2 : 0.8)) {
+            if (backups.containsKey(host) && world.chance(hasLeft ? 0.5 : 0.8)) {
                 List<Machine.Image> images = requireNonNull(backups.get(host));
                 host.machine.restoreDisk(isAimed ? images.getFirst() : world.pick(images));
                 diary.note("restore the disk of node " + host.id());

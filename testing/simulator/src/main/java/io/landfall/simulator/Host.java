@@ -56,9 +56,6 @@ final class Host {
     /// Whether it must stay off for now, whatever would otherwise start it.
     boolean keptOff;
 
-    /// Whether it was running when it was drained. The disk of any other retired node does not know that it is.
-    boolean sawItsGroupsLeave;
-
     private final World world;
     private NodeInfo info;
     private final NodeSettings settings;

@@ -6,19 +6,13 @@ import io.landfall.simulator.world.SimulatedProcess;
 import io.landfall.simulator.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 
 /// Takes nodes down and brings them back, as far as the [FaultBudget] allows.
 final class Outages {
     private static final long STOP_LIMIT_NANOS = 3_000_000_000L;
-
-    /// A majority of a group's retired members with disks from before they were retired are the old group, and cannot
-    /// know better.
-    private static final int MOST_UNAWARE_RETIRED = 2;
 
     /// Two live processes with one node ID.
     private record Twins(Host older, Host newer, Runnable over) {}
@@ -29,7 +23,6 @@ final class Outages {
     private final Diary diary;
     private final Map<Integer, List<Machine.Image>> oldDisks = new TreeMap<>();
     private final List<Twins> twins = new ArrayList<>();
-    private final Set<Host> unawareRetired = new HashSet<>();
 
     Outages(World world, SimulatedCluster cluster, FaultBudget budget, Diary diary) {
         this.world = world;
@@ -219,15 +212,11 @@ final class Outages {
         boolean allEmpty = world.chance(0.4);
         for (Host host : hosts) {
             kill(host);
-            boolean mayBeUnaware = mayBeUnaware(host);
-            boolean rolledBack = mayBeUnaware && world.chance(0.5);
-            if (allEmpty || world.chance(0.3) || !(mayBeUnaware || host.sawItsGroupsLeave)) {
+            boolean rolledBack = world.chance(0.5);
+            if (allEmpty || world.chance(0.3)) {
                 host.machine.wipeDisk();
-            } else if (rolledBack || !host.sawItsGroupsLeave) {
-                unawareRetired.add(host);
-                if (rolledBack) {
-                    host.machine.restoreDisk(oldDisk(host));
-                }
+            } else if (rolledBack) {
+                host.machine.restoreDisk(oldDisk(host));
             }
             host.distrust(Trust.BAD);
             diary.note("start the retired node " + host.id());
@@ -238,14 +227,5 @@ final class Outages {
             });
         }
         return !hosts.isEmpty();
-    }
-
-    private boolean mayBeUnaware(Host retired) {
-        return cluster.groupsEverOn(retired).stream()
-                .allMatch(group -> unawareRetired.stream()
-                                .filter(other -> !other.equals(retired)
-                                        && cluster.groupsEverOn(other).contains(group))
-                                .count()
-                        < MOST_UNAWARE_RETIRED);
     }
 }

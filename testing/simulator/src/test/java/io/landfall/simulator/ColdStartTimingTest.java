@@ -156,7 +156,7 @@ class ColdStartTimingTest {
         scene.world.runFor(A_WHILE.multipliedBy(2));
     }
 
-    /// Nodes 1 and 2 leave at once, since 3 and 4 have outlived their leases. Node 0 is restored from just before.
+    /// Nodes 1 and 2 leave while 3 and 4 are off. Node 0 is restored from just before.
     private void moveOnAndSpoilTheOtherThree() {
         Machine.Image backup = host(0).machine.copyDisk();
         IntStream.range(0, 4).forEach(_ -> scene.operator.join());
@@ -180,8 +180,7 @@ class ColdStartTimingTest {
         form(_ -> {});
     }
 
-    /// With three collections, the directory keeps its leader through the first move. A new leader waits for a
-    /// lease whatever the nodes have done.
+    /// With three collections, the directory keeps its leader through the first move.
     private void form(Consumer<SimulatedCluster> atInit) {
         NodeSettings usual = NodeSettings.defaults();
         BalancingSettings balancing =
