@@ -15,6 +15,8 @@ A former-member seed also ran out of patience, since each new record began the 3
 **Fix.** No cold start has read a lease since [it asks for an order](../cold-start-orders.md). So the leases, the witnesses and their two models are deleted. A voter leaves as soon as its successor has a vote.
 
 **Cost.** The witnesses also made a false list harmless for a few minutes after a move, if the former members were only emptied. `GroupStatus.unaware` is gone.
-Old logs' lease records are skipped, and old catalogs keep their `Missed` events, which are in the history's digest. An idle node no longer flushes its store each minute.
+Old logs' lease records are skipped, and old catalogs keep their `Missed` events, which are in the history's digest.
+The deletion showed two other bugs: [only the lease had probed an idle store](idle-store-is-not-probed.md), and [a caller that found no leader was not told of the next](caller-finds-no-leader.md).
 
 **Tests.** `SuccessiveDrainsTest.twoDrainsDoNotWaitForADeadNode` and `FormerClusterTest.twoDeathsJustBeforeAPromotion…` replace the expected failures.
+The seeds now restore any number of disks, of which at most two are those of present members.
