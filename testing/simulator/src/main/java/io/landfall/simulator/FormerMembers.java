@@ -105,7 +105,7 @@ final class FormerMembers {
         int members = cluster.members().size();
         return operator.join()
                 && world.runUntilSeen(() -> cluster.members().size() > members, TO_LEAVE)
-                && operator.drain(host)
+                && operator.drainForGood(host)
                 && world.runUntilSeen(() -> hasNoVote(host, groupsLed()), TO_LEAVE);
     }
 
