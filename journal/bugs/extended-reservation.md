@@ -19,7 +19,7 @@ An expiry that has adds is sent as it was given.
 **Cost.** Other text of exactly that form can no longer be put with a `ttl` alone. Store it as bytes. A program that extended as the manual said gets the error too, where it used to lose stock.
 
 Such a put that landed before an upgrade, and is resent after it, gets the error in place of its outcome. A lookup has that.
-A tester found that the gateway's refusal also stopped an `import` of keys that had lost their adds earlier. So it passes a put whose key must be absent. `import --overwrite` is still refused.
+A tester found that the gateway's refusal also stopped an `import` of keys that had lost their adds earlier. So it passes a put whose key must be absent. `import --overwrite` [needed more](overwrite-refuses-a-reservation.md).
 
 **Test.** The extension cases of `ReservationsTest`, `reservations.test.ts` and `test_reservations.py`. All failed before. `ExtendedReservationTest` took over from an expected failure.
 

@@ -12,6 +12,7 @@ import io.landfall.api.Transaction;
 import io.landfall.client.Fate;
 import io.landfall.client.Landfall;
 import io.landfall.client.Outcome;
+import io.landfall.server.common.RequestLimits;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -161,12 +163,37 @@ final class Importer {
     private Part inserts(String collection, List<Entry> entries, Map<ByteString, Put> expiries) {
         Part.Builder part = Part.newBuilder().setCollection(collection);
         for (Entry entry : entries) {
-            if (!overwrite) {
+            Action action = put(collection, entry, expiries);
+            if (!overwrite || needsAnAbsentKey(action.getPut())) {
                 part.addChecks(Check.newBuilder().setKeyBytes(entry.getKeyBytes()));
             }
-            part.addActions(put(collection, entry, expiries));
+            part.addActions(action);
         }
         return part.build();
+    }
+
+    private static boolean needsAnAbsentKey(Put put) {
+        return put.hasTtl()
+                && put.getOnExpiryCount() == 0
+                && RequestLimits.RESERVATION.matcher(put.getText()).lookingAt();
+    }
+
+    /// Deletes the keys that the part needs absent, unless its batch has landed. They are read before that is asked,
+    /// and
+    /// deleted only at those revisions, so a deletion that comes late cannot take what the batch has put.
+    private void makeWayFor(Part part, String name) {
+        List<String> keys = part.getChecksList().stream().map(Check::getKey).toList();
+        Part.Builder deletions = Part.newBuilder().setCollection(part.getCollection());
+        for (Entry found : landfall.read(part.getCollection(), keys).getEntriesList()) {
+            deletions.addChecks(Check.newBuilder().setKey(found.getKey()).setRevision(found.getRevision()));
+            deletions.addActionsBuilder().getDeleteBuilder().setKey(found.getKey());
+        }
+        if (landfall.fate(name).filter(fate -> fate.state() == State.LOST).isPresent()) {
+            var _ = landfall.submit(Transaction.newBuilder()
+                    .setId("clear-import-" + UUID.randomUUID())
+                    .addParts(deletions)
+                    .build());
+        }
     }
 
     /// Leaves out a key that was written since it was loaded: any write cancels an expiry, and a put would undo it.
@@ -249,7 +276,9 @@ final class Importer {
                 if (outcome instanceof Outcome.Committed) {
                     return outcome.replay() ? Landing.EARLIER : Landing.NOW;
                 }
-                if (outcome instanceof Outcome.Lost lost && lost.reason() == Reason.EXISTS) {
+                if (outcome instanceof Outcome.Lost lost && lost.reason() == Reason.EXISTS && overwrite) {
+                    makeWayFor(part, name);
+                } else if (outcome instanceof Outcome.Lost lost && lost.reason() == Reason.EXISTS) {
                     throw new IllegalStateException("%s already has the key '%s'"
                                     .formatted(
                                             collection,

@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /// The `ttl` and `on_expiry` of one put, as a client gave them.
@@ -25,9 +24,6 @@ final class GivenTimer {
             return collection.isEmpty() ? own : collection;
         }
     }
-
-    /// What the clients' `reserve` puts.
-    private static final Pattern RESERVATION = Pattern.compile("reserved [1-9][0-9]{0,18} of .", Pattern.DOTALL);
 
     private final List<Add> adds = new ArrayList<>(1);
     private @Nullable GivenDuration ttl;
@@ -64,7 +60,7 @@ final class GivenTimer {
 
     /// A put replaces its key's adds, and only the caller knows whether a reservation's amount is still owed.
     void requireAddIfReserving(String key, CharSequence text) {
-        if (adds.isEmpty() && RESERVATION.matcher(text).lookingAt()) {
+        if (adds.isEmpty() && RequestLimits.RESERVATION.matcher(text).lookingAt()) {
             throw ApiException.invalid("the reservation '" + key + "' has no add, so its lapse would give nothing back."
                     + " Repeat its add in onExpiry; or, if nothing is owed, put other text");
         }

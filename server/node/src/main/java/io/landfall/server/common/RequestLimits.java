@@ -37,6 +37,9 @@ public final class RequestLimits {
     /// The longest line that a reader joins, unless it asks for more.
     public static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(2);
 
+    /// How the text that the clients' `reserve` puts begins. With a `ttl` and no add, its key must be absent.
+    public static final Pattern RESERVATION = Pattern.compile("reserved [1-9][0-9]{0,18} of .", Pattern.DOTALL);
+
     private RequestLimits() {}
 
     /// The time that a call is given, if it states this much. 0 stands for the default.
