@@ -8,8 +8,8 @@
 
 **Not chosen.** Refusing would lose the last copy of that data, if the backup is gone too.
 
-**What is left.** The files do not record it, so `import` takes them.
+**A second fix.** The files did not record it, so `import` took them. Each now does, with its catalog's version, and the newest decides. `import` stops until `--allow-missing`.
 
-**Cost.** A node that stopped before it had heard of the restore's end says so too.
+**Cost.** A node that stopped before it had heard of the restore's end says so too, and so does `import` if it has no other's files.
 
-**Test.** `UnfinishedRestoreExportTest`, which takes only a restore's first step. It failed before.
+**Test.** `UnfinishedRestoreExportTest`, which takes only a restore's first step. It failed before. `ExportProofTest` has the node that had not heard of the end.

@@ -30,7 +30,7 @@ final class DoubtOptions {
     /// See journal/bugs/import-forgets-outcomes.md.
     @Option(
             names = "--allow-missing",
-            description = "Goes on although the exports lack a collection, a ledger shard, or parts that had landed.")
+            description = "Goes on although the exports lack, or may lack, confirmed writes or outcomes.")
     boolean allowsMissing;
 
     static final class Parser implements ITypeConverter<Verdict> {
@@ -53,6 +53,13 @@ final class DoubtOptions {
             return usual;
         }
         return usual == Verdict.LANDS ? Verdict.LEFT_OUT : Verdict.LANDS;
+    }
+
+    void requireAllowsMissing() throws IOException {
+        if (!allowsMissing) {
+            throw new IOException("nothing was loaded, because of what is or may be missing above."
+                    + " Name every file of every node's export. If it is still missing, add --allow-missing");
+        }
     }
 
     void requireChoiceFor(Set<String> inDoubt) throws IOException {

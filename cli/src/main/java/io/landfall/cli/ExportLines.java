@@ -42,6 +42,8 @@ final class ExportLines {
     @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "kind")
     @JsonSubTypes({
         @JsonSubTypes.Type(name = "group", value = UnderWay.Group.class),
+        @JsonSubTypes.Type(name = "log", value = UnderWay.Log.class),
+        @JsonSubTypes.Type(name = "restore", value = UnderWay.Restore.class),
         @JsonSubTypes.Type(name = "staged", value = UnderWay.Staged.class),
         @JsonSubTypes.Type(name = "standing", value = UnderWay.Standing.class),
         @JsonSubTypes.Type(name = "forgotten", value = UnderWay.Forgotten.class),

@@ -29,16 +29,18 @@ import java.util.stream.Collectors;
 
 /// All the exports that one import is given: the best copy of each collection, with the staged parts that land.
 final class ExportSet {
-    /// Raft's own rule for which of two logs is the more up to date.
+    /// Raft's own rule for which of two logs is the more up to date. Of two that are level, each run takes the same.
     private static final Comparator<ExportFile> BY_LOG_END = Comparator.comparing(
-            ExportFile::origin,
-            Comparator.comparingInt(ExportFile.Origin::term).thenComparingLong(ExportFile.Origin::index));
+                    ExportFile::origin,
+                    Comparator.comparingInt(ExportFile.Origin::term).thenComparingLong(ExportFile.Origin::index))
+            .thenComparing(ExportFile::sha256);
 
     private final Map<String, ExportFile> best = new TreeMap<>();
     /// Those with outcomes, in an order that does not depend on how they were named.
     private final List<ExportFile> ledgers;
     /// By cluster, since tickets mean nothing outside theirs.
     private final Map<String, StagedVerdicts> judges = new HashMap<>();
+    private final Map<String, ExportProof> proofs = new HashMap<>();
     /// For each file, the collections that its keys add to when they expire.
     private final Map<Path, Set<String>> addedTo = new HashMap<>();
 
@@ -54,6 +56,7 @@ final class ExportSet {
             System.err.println("Checking " + path);
             ExportFile file = ExportFile.read(path, key -> noteAdds(path, key.expiry()));
             judge(file).consider(file.underWay());
+            proof(file).consider(file.underWay());
             all.add(file);
         }
         ledgers = all.stream()
@@ -129,6 +132,25 @@ final class ExportSet {
 
     StagedVerdicts judge(ExportFile file) {
         return judges.computeIfAbsent(file.origin().cluster(), _ -> new StagedVerdicts());
+    }
+
+    ExportProof proof(ExportFile file) {
+        return proofs.computeIfAbsent(file.origin().cluster(), _ -> new ExportProof());
+    }
+
+    boolean wereBeingRestored() {
+        return proofs.values().stream().anyMatch(ExportProof::wasBeingRestored);
+    }
+
+    /// Those of the [#files] that may lack confirmed writes.
+    List<ExportFile> unproven() {
+        return files().stream()
+                .filter(file -> !proof(file)
+                        .covers(new UnderWay.Group(
+                                file.group(),
+                                file.origin().term(),
+                                file.origin().index())))
+                .toList();
     }
 
     Set<String> collections() {

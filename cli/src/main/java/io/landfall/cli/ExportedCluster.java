@@ -38,7 +38,8 @@ final class ExportedCluster implements ImportContents {
         this.catalog = catalog;
         this.groups = groups;
         ImportGaps gaps = new ImportGaps(doubts, catalog);
-        readShards(gaps);
+        readShards();
+        noteUnproven(gaps);
         for (ExportFile file : exports.files()) {
             file.readAgain(_ -> {}, groups::addWriters);
         }
@@ -66,6 +67,25 @@ final class ExportedCluster implements ImportContents {
         gaps.requireChoices(exports.inDoubt());
     }
 
+    private void noteUnproven(ImportGaps gaps) {
+        UnprovenCopies.ofCollections(exports).forEach(gaps::mayLack);
+        exports.unproven().forEach(file -> groups.mayLag(file.group()));
+        ExportProof proof = exports.proof(exports.ledgers().getFirst());
+        for (int shard = 1; shard <= catalog.settings.getLedgerShards(); shard++) {
+            ShardCopy best = bestShards.get(shard);
+            if (best == null) {
+                gaps.lacksShard(shard);
+                groups.mayLag(shard);
+            } else if (!proof.covers(best.end)) {
+                gaps.mayLack(UnprovenCopies.ofShard(shard));
+                groups.mayLag(shard);
+            }
+        }
+        if (!proof.coversTheCatalog()) {
+            gaps.mayLack(UnprovenCopies.ofCatalog());
+        }
+    }
+
     private void reportHolds(ExportFile file, ImportGaps gaps) throws IOException {
         if (exports.files().stream().anyMatch(other -> groups.mayHaveGivenBack(file.group(), other.group()))) {
             exports.read(file, key -> {
@@ -81,7 +101,7 @@ final class ExportedCluster implements ImportContents {
                 .anyMatch(add -> groups.mayHaveGivenBack(file.group(), catalog.groupOf(add.getCollection())));
     }
 
-    private void readShards(ImportGaps gaps) throws IOException {
+    private void readShards() throws IOException {
         for (ExportFile file : exports.ledgers()) {
             file.facts(UnderWay.Group.class)
                     .forEach(end -> bestShards.merge(
@@ -96,11 +116,6 @@ final class ExportedCluster implements ImportContents {
                     groups.addRows(page);
                 }
             });
-        }
-        for (int shard = 1; shard <= catalog.settings.getLedgerShards(); shard++) {
-            if (!bestShards.containsKey(shard)) {
-                gaps.lacksShard(shard);
-            }
         }
     }
 

@@ -195,7 +195,12 @@ final class ImportCommand implements Callable<Integer> {
                         + " If you have its node's folder, export that with this version.");
             }
         }
+        List<String> unproven = UnprovenCopies.ofCollections(exports);
+        unproven.forEach(sentence -> System.err.println(Words.printable("landfall: " + sentence)));
         doubts.requireChoiceFor(exports.inDoubt());
+        if (!unproven.isEmpty()) {
+            doubts.requireAllowsMissing();
+        }
         try (Landfall landfall = connection.open()) {
             requireTargetsOfExpiries(landfall, exports);
             createCollections(landfall, exports.collections());

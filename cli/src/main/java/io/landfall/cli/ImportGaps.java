@@ -24,6 +24,12 @@ final class ImportGaps implements ImportedGroups.Gaps {
         this.catalog = catalog;
     }
 
+    /// @param sentence from [UnprovenCopies]
+    void mayLack(String sentence) {
+        lacksAnything = true;
+        say(sentence);
+    }
+
     void lacksCollection(int group) {
         lacksAnything = true;
         say("no file has the collection " + catalog.nameOf(group) + ", so its keys are missing.");
@@ -63,7 +69,7 @@ final class ImportGaps implements ImportedGroups.Gaps {
     @Override
     public void lacksNames(int collection) {
         lacksAnything = true;
-        say("the ledger lacks outcomes, and " + catalog.nameOf(collection)
+        say("the ledger may lack outcomes, and " + catalog.nameOf(collection)
                 + " has pruned changes. Names that are missing from both can land again.");
     }
 
@@ -102,9 +108,8 @@ final class ImportGaps implements ImportedGroups.Gaps {
     void requireChoices(Set<String> staged) throws IOException {
         inDoubt.addAll(staged);
         doubts.requireChoiceFor(inDoubt);
-        if (lacksAnything && !doubts.allowsMissing) {
-            throw new IOException("nothing was loaded, because of what is missing above."
-                    + " Name every file of every node's export. If it is still missing, add --allow-missing");
+        if (lacksAnything) {
+            doubts.requireAllowsMissing();
         }
     }
 

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.hash.Hashing;
 import io.landfall.api.Entry;
 import io.landfall.client.Landfall;
+import io.landfall.client.Outcome;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,7 +46,9 @@ class ImportExpiriesTest {
                 expiring("lane", 8, TOMORROW, "lanes", "open", -1),
                 "{\"key\":\"open\",\"int\":\"2\"}",
                 expiring("pong", 20, TOMORROW, "holds", "ping", 1));
-        Object[] command = {"import", holds, invoices, lanes, "--cluster", cluster.addresses(), "--deadline", "90s"};
+        Object[] command = {
+            "import", "--allow-missing", holds, invoices, lanes, "--cluster", cluster.addresses(), "--deadline", "90s"
+        };
         List.of("holds", "invoices", "lanes").forEach(landfall::createCollection);
         cluster.setFaults(stall("invoices", COMMIT));
         try (Command killed = Command.start(command)) {
@@ -82,8 +85,8 @@ class ImportExpiriesTest {
         List.of("quotas", "seats").forEach(landfall::createCollection);
 
         cluster.setFaults(stall("seats", COMMIT));
-        try (Command slow =
-                Command.start("import", quotas, seats, "--cluster", cluster.addresses(), "--deadline", "90s")) {
+        try (Command slow = Command.start(
+                "import", "--allow-missing", quotas, seats, "--cluster", cluster.addresses(), "--deadline", "90s")) {
             Await.until(
                     "a key with more time than the counter has lapsed",
                     () -> values("quotas").containsKey("lasting")
@@ -92,6 +95,32 @@ class ImportExpiriesTest {
             cluster.heal();
             var _ = slow.finish().succeeded();
         }
+    }
+
+    /// An earlier release let a put drop a reservation's adds.
+    @Test
+    void aReservationThatHasLostItsAddOverwritesAKey(@TempDir Path to) throws IOException {
+        String line = "{\"key\":\"%s\",\"text\":\"reserved 2 of lane\",\"ttl\":\"%s\"}";
+        Path berths = export(
+                to,
+                "berths",
+                line.formatted("brief", AT_ONCE),
+                line.formatted("new", TOMORROW),
+                line.formatted("old", TOMORROW));
+        landfall.createCollection("berths");
+        assertThat(landfall.transact(
+                        "berths", tx -> tx.put("berths", "brief", 1).put("berths", "old", 1)))
+                .isInstanceOf(Outcome.Committed.class);
+        Object[] command = {
+            "import", berths, "--overwrite", "--allow-missing", "--cluster", cluster.addresses(), "--deadline", "90s"
+        };
+
+        assertThat(landfall(command).succeeded().out()).contains("loaded 3 keys");
+        assertThat(landfall(command).succeeded().out()).contains("loaded 0 keys");
+
+        Await.until("the brief one has lapsed", () -> !values("berths").containsKey("brief"));
+        assertThat(landfall.scan("berths", "").map(entry -> entry.getKey() + ": " + entry.getText()))
+                .containsExactly("new: reserved 2 of lane", "old: reserved 2 of lane");
     }
 
     private Map<String, Long> values(String collection) {

@@ -11,6 +11,7 @@ import io.landfall.api.BackupCatalog;
 import io.landfall.api.BackupRequest;
 import io.landfall.api.Entry;
 import io.landfall.api.Faults;
+import io.landfall.api.NodeStatus;
 import io.landfall.api.PartOutcome;
 import io.landfall.api.Reason;
 import io.landfall.api.RevokeRequest;
@@ -191,6 +192,26 @@ class ImportOutcomesTest {
         assertThat(resendAndCompareWithTheKeys()).allMatch(Outcome.Committed.class::isInstance);
     }
 
+    /// The early copies of two nodes agree with each other, and lack every late name.
+    @Test
+    void copiesThatAgreeStopItUnlessTheyAreOfAMajority() throws IOException {
+        for (String leftOut : List.of("nothing", "_ledger.jsonl")) {
+            List<Object> words = new ArrayList<>(
+                    List.of("import", "--in-doubt", "include", "--cluster", String.join(",", fresh.addresses())));
+            try (Stream<Path> files =
+                    Stream.concat(Files.list(rescue.resolve("early/0")), Files.list(rescue.resolve("early/2")))) {
+                files.filter(file -> !file.endsWith(leftOut)).forEach(words::add);
+            }
+
+            Command.Result stopped = landfall(words.toArray());
+
+            assertThat(stopped.exit()).isEqualTo(1);
+            assertThat(stopped.err()).contains("copy of a may lack confirmed writes", "--allow-missing");
+            assertThat(stopped.err().contains("whose names could land again")).isEqualTo(leftOut.equals("nothing"));
+            assertThat(client.listCollections()).isEmpty();
+        }
+    }
+
     private List<Outcome> resendAndCompareWithTheKeys() {
         List<Entry> before = allKeys();
         List<Outcome> outcomes = new ArrayList<>();
@@ -282,9 +303,29 @@ class ImportOutcomesTest {
     }
 
     private static void export(LocalCluster old, String to) {
+        awaitSurvivorsInEveryGroup(old);
         old.killAll();
         SURVIVORS.forEach(node -> landfall("export", old.data(node), "--to", rescue.resolve(to + "/" + node))
                 .succeeded());
+    }
+
+    /// They may still lag, but one that has yet to join a group proves nothing about it.
+    private static void awaitSurvivorsInEveryGroup(LocalCluster nodes) {
+        Await.until("each survivor is in every group", () -> {
+            List<NodeStatus> all = nodes.members().stream()
+                    .flatMap(node -> nodes.status(node).stream())
+                    .toList();
+            return all.size() == nodes.members().size()
+                    && all.stream()
+                                    .map(NodeStatus::getCatalogVersion)
+                                    .distinct()
+                                    .count()
+                            == 1
+                    && all.stream().map(NodeStatus::getGroupsCount).distinct().count() == 1
+                    && SURVIVORS.stream()
+                            .flatMap(node -> all.get(node).getGroupsList().stream())
+                            .allMatch(group -> group.getAppliedIndex() > 0 && !group.getCatchingUp());
+        });
     }
 
     private static BackupCatalog settingsOf(LocalCluster nodes) {

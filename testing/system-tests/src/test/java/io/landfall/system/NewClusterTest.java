@@ -213,7 +213,8 @@ class NewClusterTest {
     }
 
     private static Command startImport(List<Path> files) {
-        List<Object> words = new ArrayList<>(List.of("import", "--cluster", cluster.addresses(), "--deadline", "90s"));
+        List<Object> words = new ArrayList<>(
+                List.of("import", "--allow-missing", "--cluster", cluster.addresses(), "--deadline", "90s"));
         return Command.start(Stream.concat(words.stream(), files.stream()).toArray());
     }
 

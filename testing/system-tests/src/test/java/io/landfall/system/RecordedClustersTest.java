@@ -56,7 +56,7 @@ class RecordedClustersTest {
             assertLoads(
                     dir.resolve("imported.jsonl"),
                     Stream.concat(
-                            Stream.of("import"),
+                            Stream.of("import", "--allow-missing"),
                             files.filter(Files::isRegularFile).sorted()));
         }
     }

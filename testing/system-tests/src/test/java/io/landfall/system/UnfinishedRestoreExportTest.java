@@ -7,6 +7,7 @@ import io.grpc.StatusRuntimeException;
 import io.landfall.api.BackupRequest;
 import io.landfall.local.LocalCluster;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -14,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 /// What a restore had loaded so far must not pass for a cluster's data.
 class UnfinishedRestoreExportTest {
     @Test
-    void anExportSaysThatItsClusterWasBeingRestored(@TempDir Path dir, @TempDir Path to) {
+    void anExportSaysThatItsClusterWasBeingRestoredAndStopsAnImport(@TempDir Path dir, @TempDir Path to) {
         LocalCluster nodes = LocalCluster.up(dir, TestCluster.settings(5));
         try {
             Await.until("a restore has begun", () -> shut(nodes));
@@ -28,6 +29,13 @@ class UnfinishedRestoreExportTest {
                     .filteredOn(export -> export.exit() == 1 && export.err().contains("in the middle of a restore"))
                     .as("a majority has logged it")
                     .hasSizeGreaterThanOrEqualTo(3);
+
+            List<Object> words =
+                    new ArrayList<>(List.of("import", "--cluster", nodes.node(0).api(), "--deadline", "1s"));
+            nodes.members().forEach(node -> words.add(to.resolve("node-" + node + "/_ledger.jsonl")));
+            Command.Result stopped = landfall(words.toArray());
+            assertThat(stopped.exit()).isEqualTo(1);
+            assertThat(stopped.err()).contains("in the middle of a restore", "nothing was loaded", "--allow-missing");
         } finally {
             NodeLogs.collectAndDestroy(nodes);
         }

@@ -29,6 +29,10 @@ public final class OfflineDirectory {
         }
     }
 
+    public long index() {
+        return index;
+    }
+
     /// Its last events may never have committed.
     public Catalog after(Catalog founded) {
         return founded.with(history.from(0));

@@ -16,8 +16,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +65,7 @@ public final class ImportedLedger {
         boolean hasLanded(TransactionId id, List<Integer> collections);
     }
 
-    /// Some transaction is in the copy of one collection, and missing from that of another.
+    /// Some transaction is in the copy of one collection, and is or may be missing from that of another.
     public record Tear(int landedIn, int missingFrom) {}
 
     private record Landing(int attempt, int collection, long revision) {}
@@ -81,6 +83,9 @@ public final class ImportedLedger {
     private final Map<Integer, Long> unlistedThrough = new HashMap<>();
     /// For each collection that has a copy, the tickets whose receipts that copy has forgotten.
     private final Map<Integer, List<Watermark>> watermarks = new HashMap<>();
+
+    /// The shards and collections whose copies are not known to hold all that was confirmed.
+    private final NavigableSet<Integer> unproven = new TreeSet<>();
 
     /// Both tables must be empty.
     public ImportedLedger(int shards, Table rows, Table landings) {
@@ -102,6 +107,22 @@ public final class ImportedLedger {
     public long horizonMillis(int shard) {
         Long own = horizonsMillis.get(shard);
         return own != null ? own : horizonsMillis.values().stream().reduce(0L, Math::max);
+    }
+
+    public void mayLag(int group) {
+        unproven.add(group);
+    }
+
+    boolean hasUnprovenShard() {
+        return unproven.floor(shards) != null;
+    }
+
+    Set<Integer> unprovenCollections() {
+        return unproven.tailSet(shards, false);
+    }
+
+    boolean namesHaveExpired() {
+        return horizonsMillis.values().stream().anyMatch(millis -> millis > 0);
     }
 
     public void addCollection(int collection, List<Watermark> forgotten) {

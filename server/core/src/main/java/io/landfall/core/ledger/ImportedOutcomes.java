@@ -38,6 +38,9 @@ final class ImportedOutcomes {
     /// The names that have a repair, landed or not.
     private final Set<Bytes> repaired = new TreeSet<>();
 
+    /// For the transactions whose collections no outcome lists, those in which each was found.
+    private final Set<List<Integer>> unlisted = new HashSet<>();
+
     private boolean ledgerLags;
 
     ImportedOutcomes(ImportedLedger copies, ImportedRows rows, Map<TransactionId, BeginRecord> begun, Gaps gaps) {
@@ -57,9 +60,14 @@ final class ImportedOutcomes {
         for (int depth = deepest; depth >= 0; depth--) {
             settleAt(depth);
         }
+        ledgerLags |= copies.hasUnprovenShard();
         if (ledgerLags) {
             copies.prunedCollections().forEach(gaps::lacksNames);
         }
+        if (ledgerLags || copies.namesHaveExpired()) {
+            copies.prunedCollections().forEach(each -> unlisted.add(List.of(each)));
+        }
+        unlisted.forEach(this::notePossibleTears);
         return tears;
     }
 
@@ -138,6 +146,7 @@ final class ImportedOutcomes {
             }
             return;
         }
+        unlisted.add(found);
         // A lapse always has a part in the collection of its timers.
         List<Integer> home = copies.homeOfLapse(id).stream()
                 .filter(each -> !found.contains(each))
@@ -229,6 +238,15 @@ final class ImportedOutcomes {
         landedIn.addAll(copies.landedParts(id).keySet());
         lacking.forEach(landedIn::remove);
         landedIn.forEach(landed -> lacking.forEach(each -> tears.add(new Tear(landed, each))));
+    }
+
+    /// It may have had a part in any other collection whose copy may lag.
+    private void notePossibleTears(List<Integer> landedIn) {
+        for (int other : copies.unprovenCollections()) {
+            if (!landedIn.contains(other)) {
+                landedIn.forEach(landed -> tears.add(new Tear(landed, other)));
+            }
+        }
     }
 
     private void noteTears(List<Share> parts, List<Integer> lacking) {

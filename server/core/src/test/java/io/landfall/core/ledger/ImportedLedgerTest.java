@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Draws a history with later attempts, timed names, parts that only check, lapses, partials and repairs. The ledger's
 /// copy and each collection's end at a step of their own, and a collection may have pruned changes, forgotten receipts,
@@ -146,9 +147,30 @@ class ImportedLedgerTest implements ImportedLedger.Gaps {
         assertThat(row(loaded, EXPIRED.name()).closure).isEqualTo(Closure.open());
     }
 
-    /// Expected to fail: "A lagging copy tears names that have expired" in docs/known-issues.md.
+    /// It gave a hold of 3 back to a counter of 2, and the copy of 3 ends before that.
+    @ParameterizedTest
+    @ValueSource(strings = {"expired", "unknown", "expired and pruned", "unknown and pruned"})
+    void aCancellationThatNoOutcomeListsMayBeMissingFromAnyCopyThatMayLag(String name) {
+        COLLECTIONS.forEach(each -> ledger.addCollection(each, List.of()));
+        ledger.mayLag(3);
+        if (name.startsWith("expired")) {
+            ledger.setHorizon(1, LATE_MILLIS);
+        } else {
+            ledger.mayLag(1);
+        }
+        Bytes writer = name.endsWith("pruned") ? Bytes.EMPTY : EXPIRED.bytes();
+        ledger.addWriters(2, new Decoder(new Encoder().number(1).bytes(writer).toArray()));
+        // The operator takes it for whole.
+        truth.put(EXPIRED, TransactionOutcome.of(List.of(new Share(2, new PartState.Committed(1)))));
+
+        settle();
+
+        assertThat(tears).containsExactly(new ImportedLedger.Tear(2, 3));
+    }
+
+    /// Expected to fail: "An import cannot bring back what no copy holds" in docs/known-issues.md.
     @Test
-    void anExpiredNameIsStillTornInSilence() {
+    void anExpiredNameThatIsTornStillGetsNoPartial() {
         ledger.setHorizon(1, LATE_MILLIS);
         COLLECTIONS.forEach(each -> ledger.addCollection(each, List.of()));
         // It landed in 3 too, after the end of that copy.
@@ -159,7 +181,7 @@ class ImportedLedgerTest implements ImportedLedger.Gaps {
         assertThatThrownBy(() -> assertThat(reported).contains(EXPIRED)).isInstanceOf(AssertionError.class);
     }
 
-    /// Expected to fail: "A name that no copy remembers can land again" in docs/known-issues.md.
+    /// Expected to fail: "An import cannot bring back what no copy holds" in docs/known-issues.md.
     @Test
     void aPrunedNameThatTheLedgerLacksIsStillFree() {
         ledger.addCollection(2, List.of());

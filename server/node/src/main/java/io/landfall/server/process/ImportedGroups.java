@@ -83,6 +83,11 @@ public final class ImportedGroups implements AutoCloseable {
         ledger.addRows(new Decoder(page));
     }
 
+    /// The copy of this shard or collection is not known to hold all that was confirmed.
+    public void mayLag(int group) {
+        ledger.mayLag(group);
+    }
+
     /// A page of [StoppedNode.Copy#writers].
     public void addWriters(byte[] page, int group) {
         ledger.addWriters(group, new Decoder(page));
@@ -184,9 +189,9 @@ public final class ImportedGroups implements AutoCloseable {
         });
     }
 
-    /// Whether the counter's collection has a transaction that the hold's lacks. That may have given the hold back, and
-    /// no
-    /// copy says which keys it deleted.
+    /// Whether the counter's collection may have a transaction that the hold's lacks. That may have given the hold
+    /// back,
+    /// and no copy says which keys it deleted.
     public boolean mayHaveGivenBack(int holdGroup, int counterGroup) {
         return tears.contains(new ImportedLedger.Tear(counterGroup, holdGroup));
     }

@@ -63,6 +63,8 @@ public final class StagedVerdicts {
                         UnderWay.Forgotten _,
                         UnderWay.Binding _,
                         UnderWay.Horizon _,
+                        UnderWay.Log _,
+                        UnderWay.Restore _,
                         UnderWay.Directory _ -> {}
             }
         }

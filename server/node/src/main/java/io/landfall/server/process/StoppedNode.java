@@ -15,6 +15,7 @@ import io.landfall.core.runtime.OfflineReplica;
 import io.landfall.core.wire.Bytes;
 import io.landfall.replication.log.FileSharedLog;
 import io.landfall.replication.log.SharedLog;
+import io.landfall.replication.member.IntactLog;
 import io.landfall.replication.member.LogReplay;
 import io.landfall.server.calls.BackupCalls;
 import io.landfall.server.calls.OutcomeMapper;
@@ -39,6 +40,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /// Reads collections from the folder of a stopped node, for a new cluster.
@@ -89,6 +91,8 @@ public final class StoppedNode implements AutoCloseable {
             rows.receipts().forEach((ticket, committed) -> found.add(new UnderWay.Receipt(ticket, committed)));
             rows.standings().forEach((ticket, state) -> found.add(UnderWay.Standing.of(ticket, state)));
             rows.watermarks().forEach(watermark -> found.add(UnderWay.Forgotten.of(watermark)));
+            logOf(group).ifPresent(found::add);
+            found.add(restore);
             return found;
         }
 
@@ -135,6 +139,7 @@ public final class StoppedNode implements AutoCloseable {
     private final Map<Integer, Optional<OfflineShard>> shards = new HashMap<>();
     private final Catalog catalog;
     private final OfflineDirectory directory;
+    private final UnderWay.Restore restore;
 
     private StoppedNode(DataFolder folder, Path scratch) throws IOException {
         this.folder = folder;
@@ -148,6 +153,8 @@ public final class StoppedNode implements AutoCloseable {
         catalog = CatalogCache.saved(identity, store);
         directory = store.readNow(Catalog.DIRECTORY, rows -> new OfflineDirectory(StoredRows.view(rows)));
         replay.forEachEntry(Catalog.DIRECTORY, (index, _, entry) -> directory.apply(index, entry));
+        Catalog newest = newestCatalog();
+        restore = new UnderWay.Restore(newest.version(), newest.isBeingRestored());
         findNames();
     }
 
@@ -201,7 +208,18 @@ public final class StoppedNode implements AutoCloseable {
 
     /// Whether a restore or an import had begun and, as far as this folder shows, not ended.
     public boolean wasBeingRestored() {
-        return newestCatalog().isBeingRestored();
+        return restore.unfinished();
+    }
+
+    private Optional<UnderWay.Log> logOf(int group) {
+        if (isLogDamaged) {
+            return Optional.empty();
+        }
+        Optional<IntactLog> intact = identity.isAlone()
+                ? Optional.of(new IntactLog(0, 0, List.of(identity.node())))
+                : IntactLog.in(replay, group);
+        return intact.map(log ->
+                new UnderWay.Log(new UnderWay.Group(group, log.term(), log.index()), identity.node(), log.voters()));
     }
 
     private Catalog newestCatalog() {
@@ -209,11 +227,20 @@ public final class StoppedNode implements AutoCloseable {
         return logged.version() > catalog.version() ? logged : catalog;
     }
 
-    /// Its catalog, the shards that it holds, and their open tickets. Other folders may have the parts of those.
+    /// Its catalog, its logs' ends, the shards that it holds, and their open tickets, whose parts others may have.
     public List<UnderWay> ledger() {
         Catalog newest = newestCatalog();
         List<UnderWay> found = new ArrayList<>();
         found.add(new UnderWay.Directory(newest.version(), BackupCalls.describe(newest, cluster())));
+        found.add(restore);
+        // The directory has no copy but the catalog, so its log counts only if that has all of it.
+        logOf(Catalog.DIRECTORY)
+                .filter(log -> log.end().index() <= directory.index())
+                .ifPresent(found::add);
+        IntStream.concat(
+                        IntStream.rangeClosed(1, identity.ledgerShards()),
+                        replay.groupIds().stream().mapToInt(id -> id).filter(catalog::isCollection))
+                .forEach(group -> logOf(group).ifPresent(found::add));
         for (int group = 1; !catalog.isCollection(group); group++) {
             OfflineShard shard = shard(group).orElse(null);
             if (shard != null) {

@@ -23,6 +23,14 @@ public sealed interface UnderWay {
     /// The file speaks for the whole of a group's copy, whose log ended here. So a ticket that it lacks is not open.
     record Group(int group, int term, long index) implements UnderWay {}
 
+    /// The node's log of that group ends here, and as far as its disk shows, has all that it has acknowledged.
+    ///
+    /// @param voters of that log's latest configuration
+    record Log(Group end, int node, List<Integer> voters) implements UnderWay {}
+
+    /// Whether a restore or an import had begun and not ended, as of that many of the directory's events.
+    record Restore(int version, boolean unfinished) implements UnderWay {}
+
     /// A part that has not landed in this copy of its collection.
     record Staged(Ticket ticket, String id, boolean atomic, boolean revoked, Part part) implements UnderWay {
         public TransactionId parsedId() {
