@@ -7,6 +7,7 @@ import io.landfall.backup.BackupException;
 import io.landfall.backup.BackupFolder;
 import io.landfall.backup.Chain;
 import io.landfall.backup.Lineage;
+import io.landfall.backup.Soundness;
 import io.landfall.local.Admins;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -109,8 +110,13 @@ final class BackupCommand implements Callable<Integer> {
         List<Chain> sound = new ArrayList<>();
         int code = forEachChain(folder, chain -> {
             progress.begin("Verified", chain.bytes());
-            chain.verify(progress::advance);
-            System.out.println("Verified " + inWords(chain));
+            Soundness soundness = chain.verify(progress::advance);
+            String qualified = inWords(chain) + ". " + soundness.caveat + " Take a new full backup.";
+            switch (soundness) {
+                case VERIFIED -> System.out.println("Verified " + inWords(chain));
+                case UNPROVEN -> System.out.println("Intact, but not verified: " + qualified);
+                case LAGS -> throw new BackupException(qualified);
+            }
             sound.add(chain);
         });
         if (code == 0 && sound.stream().noneMatch(Chain::isFinished)) {

@@ -179,8 +179,7 @@ final class Importer {
     }
 
     /// Deletes the keys that the part needs absent, unless its batch has landed. They are read before that is asked,
-    /// and
-    /// deleted only at those revisions, so a deletion that comes late cannot take what the batch has put.
+    /// and deleted only at those revisions, so a deletion that comes late cannot take what the batch has put.
     private void makeWayFor(Part part, String name) {
         List<String> keys = part.getChecksList().stream().map(Check::getKey).toList();
         Part.Builder deletions = Part.newBuilder().setCollection(part.getCollection());

@@ -81,7 +81,11 @@ final class RestoreOptions {
                     + (undone.count == 0
                             ? ""
                             : " Transactions that had landed after it, and are undone: " + undone.count + ", listed in "
-                                    + undoneFile);
+                                    + undoneFile)
+                    + (undone.unnamed == 0
+                            ? ""
+                            : "\nChanges that are undone, and whose names had expired before a backup copied them: "
+                                    + undone.unnamed + ", counted by collection in " + undoneFile);
         }
     }
 
@@ -89,6 +93,7 @@ final class RestoreOptions {
         private final Path file;
         private @Nullable BufferedWriter out;
         private long count;
+        private long unnamed;
 
         UndoneFile(Path file) {
             this.file = file;
@@ -102,10 +107,22 @@ final class RestoreOptions {
                     .put("time", undone.time().toString())
                     .put("outcome", undone.partial() ? "PARTIAL" : "COMMITTED");
             undone.collections().forEach(line.putArray("collections")::add);
+            write(line);
+            count++;
+        }
+
+        @Override
+        public void addUnnamed(String collection, long commits) {
+            ObjectNode line = JsonNodeFactory.instance.objectNode().put("unnamed", commits);
+            line.putArray("collections").add(collection);
+            write(line);
+            unnamed += commits;
+        }
+
+        private void write(ObjectNode line) {
             try {
                 out = out == null ? Files.newBufferedWriter(file) : out;
                 out.append(line.toString()).append('\n');
-                count++;
             } catch (IOException e) {
                 throw cannotWrite(e);
             }

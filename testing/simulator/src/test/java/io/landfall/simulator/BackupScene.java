@@ -13,15 +13,20 @@ import io.landfall.backup.BackupFolder;
 import io.landfall.backup.Restore;
 import io.landfall.backup.RestorePlan;
 import io.landfall.backup.Target;
+import io.landfall.simulator.world.Machine;
 import io.landfall.simulator.world.World;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /// An idle simulated cluster that a test backs up or restores. Calls are in protobuf's text format.
 final class BackupScene implements AutoCloseable {
+    /// With a collection's name, in place of the ID of an undone commit that a restore could only count.
+    static final String UNNAMED = "unnamed in ";
+
     final World world;
     final SimulatedCluster cluster;
     final SimulatedAccess access;
@@ -64,7 +69,18 @@ final class BackupScene implements AutoCloseable {
     static List<String> restore(SimulatedAccess through, Path folder, Target target) {
         List<String> undone = new ArrayList<>();
         RestorePlan plan = RestorePlan.choose(new BackupFolder(folder), target, SILENT);
-        var _ = Restore.run(through, plan, SILENT, each -> undone.add(each.id()), BackupSimulationTest.BATCH_BYTES);
+        Restore.UndoneList list = new Restore.UndoneList() {
+            @Override
+            public void add(Restore.Undone each) {
+                undone.add(each.id());
+            }
+
+            @Override
+            public void addUnnamed(String collection, long commits) {
+                undone.addAll(Collections.nCopies(Math.toIntExact(commits), UNNAMED + collection));
+            }
+        };
+        var _ = Restore.run(through, plan, SILENT, list, BackupSimulationTest.BATCH_BYTES);
         return undone;
     }
 
@@ -124,6 +140,23 @@ final class BackupScene implements AutoCloseable {
 
     private static String addTo(String collection, String bound) {
         return Scene.part(collection, "actions { add { key: 'n' delta: 1 " + bound + " } }");
+    }
+
+    List<Machine.Image> copyDisks() {
+        cluster.members().forEach(host -> host.machine.losePower());
+        List<Machine.Image> copies =
+                cluster.members().stream().map(host -> host.machine.copyDisk()).toList();
+        cluster.members().forEach(Host::start);
+        pass(20);
+        return copies;
+    }
+
+    void returnTo(List<Machine.Image> copies) {
+        cluster.allowAFork();
+        cluster.members().forEach(host -> host.machine.losePower());
+        cluster.members().forEach(host -> host.machine.restoreDisk(copies.get(host.id())));
+        cluster.members().forEach(Host::start);
+        pass(90);
     }
 
     void pass(int seconds) {

@@ -8,6 +8,7 @@ import io.landfall.api.BackupCollection;
 import io.landfall.api.Entry;
 import io.landfall.api.Outcome;
 import io.landfall.api.Reason;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -116,14 +117,24 @@ final class RestoreModel {
         acknowledgedAt.values().removeIf(time -> time > cut);
         List<Verdict> later =
                 verdicts.values().stream().filter(each -> each.time > cut).toList();
-        assertThat(listed.stream().filter(id -> !id.startsWith("expiry-")))
+        assertThat(listed.stream().filter(id -> !id.startsWith("expiry-") && !id.startsWith(BackupScene.UNNAMED)))
                 .doesNotHaveDuplicates()
                 .isSubsetOf(later.stream()
                         .filter(Verdict::landed)
                         .map(each -> each.attempt.id)
                         .toList());
+        List<String> unnamed = new ArrayList<>(listed);
+        unnamed.removeIf(id -> !id.startsWith(BackupScene.UNNAMED));
+        assertThat(namesExpire || unnamed.isEmpty())
+                .as("only expired names are left out: %s", unnamed)
+                .isTrue();
         for (Verdict verdict : later) {
             String id = verdict.attempt.id;
+            if (verdict.landed() && verdict.time <= backedUp && !listed.contains(id)) {
+                assertThat(unnamed.remove(BackupScene.UNNAMED + verdict.attempt.collection))
+                        .as("%s is undone, so it is listed or counted", id)
+                        .isTrue();
+            }
             Answer answer = restored.call("lookup { id: '%s' }".formatted(id));
             if (hasExpired(id, answer) || (verdict.time > backedUp && isUnknown(verdict, answer))) {
                 verdicts.remove(id);

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.landfall.api.BackupRequest;
 import io.landfall.api.BackupResponse;
-import io.landfall.api.Outcome;
 import io.landfall.api.Reason;
 import io.landfall.backup.Backup;
 import io.landfall.backup.BackupException;
@@ -170,7 +169,7 @@ class SoundBackupTest {
     void aHistoryThatTheClusterHasLostIsNotContinued() throws IOException {
         old.access.create("money");
         old.backUp(folder);
-        List<Machine.Image> copies = copyDisks();
+        List<Machine.Image> copies = old.copyDisks();
         pay(old, "dropped", 3);
         old.backUp(folder);
         returnTo(copies);
@@ -183,7 +182,7 @@ class SoundBackupTest {
     void norIsItByABackupThatFollowsThroughTheOutage() throws IOException {
         old.access.create("money");
         old.backUp(folder);
-        List<Machine.Image> copies = copyDisks();
+        List<Machine.Image> copies = old.copyDisks();
         pay(old, "dropped", 3);
         AtomicInteger cuts = new AtomicInteger();
 
@@ -201,7 +200,7 @@ class SoundBackupTest {
         old.access.create("money");
         old.retain("feed { seconds: 86400 }");
         old.pass(5);
-        List<Machine.Image> copies = copyDisks();
+        List<Machine.Image> copies = old.copyDisks();
         pay(old, "dropped", 6);
         SimulatedAccess dying = old.newAccess();
         dying.beforeStep = step -> {
@@ -219,7 +218,7 @@ class SoundBackupTest {
     void aLaterFullBackupOfAnotherHistoryTakesNoLandingFromTheCut() throws IOException {
         old.access.create("money");
         old.retain("feed { seconds: 20 }");
-        List<Machine.Image> copies = copyDisks();
+        List<Machine.Image> copies = old.copyDisks();
         old.commit("pay", "money");
         long cut = old.backUp(folder);
         returnTo(copies);
@@ -235,7 +234,7 @@ class SoundBackupTest {
     void norDoesItTakeADeclineOrListItsOwnNamesAsUndone() throws IOException {
         old.access.create("money");
         old.retain("feed { seconds: 20 }");
-        List<Machine.Image> copies = copyDisks();
+        List<Machine.Image> copies = old.copyDisks();
         old.commit("dropped", "money");
         old.call("decline { name: 'pay' why { note: 'fraud' } }");
         assertThat(old.lookUp("pay").getReason()).isEqualTo(Reason.DECLINED);
@@ -257,7 +256,7 @@ class SoundBackupTest {
     @Test
     void aCutThatTwoHistoriesHaveIsRefused() throws IOException {
         old.access.create("money");
-        List<Machine.Image> copies = copyDisks();
+        List<Machine.Image> copies = old.copyDisks();
         old.backUp(folder);
         old.pass(60);
         old.backUp(folder);
@@ -322,32 +321,6 @@ class SoundBackupTest {
         assertThatThrownBy(() -> assertThat(failure).isNull()).isInstanceOf(AssertionError.class);
     }
 
-    /// See "An earlier release's backup can verify though it is wrong" among the known issues. That release compared no
-    /// anchors, and nor does a backup that is told that they are pruned.
-    @Test
-    void knownIssueABackupThatSplicedTwoHistoriesVerifies() throws IOException {
-        old.access.create("money");
-        old.backUp(folder);
-        List<Machine.Image> copies = copyDisks();
-        pay(old, "dropped", 3);
-        old.backUp(folder);
-        returnTo(copies);
-        old.access.beforeStep = step -> {
-            if (step.getOneEntry()) {
-                throw new BackupException.FellBehind();
-            }
-        };
-        old.backUp(folder);
-        assertThat(new BackupFolder(folder).chains()).as("the scene").hasSize(1);
-
-        new BackupFolder(folder).chains().getFirst().get().verify(_ -> {});
-        restored.restore(folder, new Target.Latest());
-
-        Outcome.Kind confirmed = restored.lookUp("kept0").getOutcome();
-        assertThatThrownBy(() -> assertThat(confirmed).isEqualTo(Outcome.Kind.COMMITTED))
-                .isInstanceOf(AssertionError.class);
-    }
-
     private boolean isKilledAfter(int steps, Path to) throws IOException {
         SimulatedAccess dying = old.newAccess();
         // Steps are counted from the cut, since none before it writes.
@@ -371,23 +344,9 @@ class SoundBackupTest {
         var _ = Backup.run(through, new BackupFolder(to, 1), false, SILENT, _ -> false);
     }
 
-    private List<Machine.Image> copyDisks() {
-        old.cluster.members().forEach(host -> host.machine.losePower());
-        List<Machine.Image> copies = old.cluster.members().stream()
-                .map(host -> host.machine.copyDisk())
-                .toList();
-        old.cluster.members().forEach(Host::start);
-        old.pass(20);
-        return copies;
-    }
-
     /// The cluster then works until each of its logs is longer than it was.
     private void returnTo(List<Machine.Image> copies) {
-        old.cluster.allowAFork();
-        old.cluster.members().forEach(host -> host.machine.losePower());
-        old.cluster.members().forEach(host -> host.machine.restoreDisk(copies.get(host.id())));
-        old.cluster.members().forEach(Host::start);
-        old.pass(90);
+        old.returnTo(copies);
         pay(old, "kept", 30);
     }
 

@@ -92,6 +92,11 @@ public final class Backup {
         folder.newestWithPages().ifPresent(newest -> new HistoryCheck(cluster, newest).requireShards());
         while (true) {
             boolean isNew = chain == null;
+            if (isNew && catalog.getOutcomesMillis() != 0) {
+                folder.newestWithPages()
+                        .filter(older -> older.isFinished() && older.manifest.hasAnchors)
+                        .ifPresent(older -> copyLastOutcomes(cluster, folder, older, reporter));
+            }
             chain = chain == null ? folder.begin(catalog) : chain;
             try (ChainWriter writer = folder.writerOf(chain)) {
                 new Backup(cluster, chain, writer, reporter).extend(chain, goesOn);
@@ -105,6 +110,23 @@ public final class Backup {
                 chain = null;
             }
         }
+    }
+
+    /// The feeds may still have outcomes that have expired since the older chain's end, which the next will lack. A
+    /// restore must list those as undone. That chain gets no new cut, and its faults stop no backup.
+    private static void copyLastOutcomes(ClusterAccess cluster, BackupFolder folder, Chain older, Reporter reporter) {
+        try (ChainWriter writer = folder.writerOf(older)) {
+            new Backup(cluster, older, writer, reporter).copyFeeds();
+        } catch (BackupException | IOException failure) {
+            reporter.say("A restore from " + older.folder()
+                    + " cannot name the outcomes that have expired since its end: " + failure.getMessage());
+        }
+    }
+
+    private void copyFeeds() {
+        reporter.begin("Copied", 0);
+        cluster.forEach(IntStream.rangeClosed(1, manifest.shards()), CopyPace.MOST_PAGES, this::copyLog);
+        writer.save(this::copyCatalog);
     }
 
     private static @Nullable Chain toContinue(BackupFolder folder, boolean full, Reporter reporter) {
@@ -170,7 +192,7 @@ public final class Backup {
         copyLog(Cut.DRIVER);
         completeSeenCut();
         reporter.begin("Verified", chain.bytes());
-        chain.verify(reporter::advance);
+        var _ = chain.verify(reporter::advance);
         isVerified = true;
         report();
         while (goesOn.test(chain)) {

@@ -90,11 +90,9 @@ public final class Chain {
     }
 
     /// Makes every check that a restore of its last cut makes before it touches a cluster.
-    public void verify(LongConsumer bytesRead) {
+    public Soundness verify(LongConsumer bytesRead) {
         verifyFiles(bytesRead);
-        if (isFinished()) {
-            new CutContents(List.of(Extent.of(this)), cut(last().cut())).check();
-        }
+        return isFinished() ? new CutContents(List.of(Extent.of(this)), cut(last().cut())).check() : Soundness.VERIFIED;
     }
 
     /// Reads every byte, and checks that no log has a gap, and that each outcome's changes are there.

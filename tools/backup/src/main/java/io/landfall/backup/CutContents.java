@@ -36,6 +36,8 @@ final class CutContents implements RestoreContents {
     /// By collection, the revision at which the backup begins.
     private final Map<Integer, Long> starts = new HashMap<>();
 
+    private UnnamedCommits unnamed = new UnnamedCommits();
+
     CutContents(List<Extent> extents, Cut cut) {
         this.extents = extents;
         this.cut = cut;
@@ -46,7 +48,7 @@ final class CutContents implements RestoreContents {
     }
 
     /// Works out every row, and checks it as a node would.
-    void check() {
+    Soundness check() {
         requireCutHoldsTheRows();
         Encoder batch = new Encoder();
         Rows checked = (group, rows) -> {
@@ -63,6 +65,12 @@ final class CutContents implements RestoreContents {
         } catch (Decoder.Malformed malformed) {
             throw BackupException.damaged(chain.folder(), "has a malformed record: " + malformed.getMessage());
         }
+        if (chain.manifest.hasAnchors) {
+            return Soundness.VERIFIED;
+        }
+        EarlyChainCheck early = new EarlyChainCheck(extents.getFirst(), cut);
+        early.requireOneHistory(revisions);
+        return early.lags() ? Soundness.LAGS : Soundness.UNPROVEN;
     }
 
     /// As at the backup's end.
@@ -106,12 +114,40 @@ final class CutContents implements RestoreContents {
     }
 
     @Override
+    public Map<Integer, Long> unnamedCommits() {
+        return unnamed.counts();
+    }
+
+    /// An unfinished backup may lack outcomes just because it ends.
+    private UnnamedCommits expectLaterCommits() {
+        UnnamedCommits expected = new UnnamedCommits();
+        List<Extent> later = extents.stream()
+                .skip(1)
+                .filter(each -> each.chain().isFinished())
+                .toList();
+        if (!later.isEmpty()) {
+            Map<Integer, Long> begun = extents.getFirst().starts();
+            later.getLast().starts().forEach((group, reached) -> {
+                Included inCut = revisions.getOrDefault(group, NOTHING);
+                long start = begun.getOrDefault(group, 0L);
+                long through =
+                        Math.max(inCut.through(), start == 0 ? chain.manifest.catalog.getRevisionFloor() : start);
+                if (group > chain.ledgerShards()) {
+                    expected.expect(group, Included.of(through, inCut.also()), reached);
+                }
+            });
+        }
+        return expected;
+    }
+
+    @Override
     public void read(long jump, Rows rows, Consumer<LedgerRecords.Landed> undone, LongConsumer bytesRead) {
+        unnamed = expectLaterCommits();
         readLedger(
                 survey.again(
                         (shard, key, row) ->
                                 rows.add(shard, out -> out.array(key).array(row)),
-                        undone),
+                        undone.andThen(unnamed::named)),
                 bytesRead);
         Map<Integer, CutReplay> replays = new HashMap<>();
         extents.getFirst().readCollections((frame, records) -> {

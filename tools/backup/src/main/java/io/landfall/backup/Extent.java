@@ -1,11 +1,26 @@
 package io.landfall.backup;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.BiConsumer;
 
 /// The first bytes of a chain, which may still be growing.
 record Extent(Chain chain, long bytes) {
     static Extent of(Chain chain) {
         return new Extent(chain, chain.bytes());
+    }
+
+    /// By group, where its log ended when the copy began.
+    Map<Integer, Long> starts() {
+        Map<Integer, Long> starts = new HashMap<>();
+        chain.read(
+                bytes,
+                frame -> {
+                    starts.putIfAbsent(frame.group(), frame.after());
+                    return false;
+                },
+                (_, _) -> {});
+        return starts;
     }
 
     void readShards(BiConsumer<Frame, byte[]> visitor) {

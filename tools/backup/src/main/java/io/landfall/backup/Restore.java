@@ -27,6 +27,9 @@ public final class Restore {
     public interface UndoneList {
         void add(Undone undone);
 
+        /// So many more commits to the collection are undone. Their outcomes expired before a backup copied them.
+        default void addUnnamed(String collection, long commits) {}
+
         /// Makes the list durable. The cluster opens only after that, since no later run could make it again.
         default void sync() {}
     }
@@ -187,6 +190,7 @@ public final class Restore {
     private void load(UndoneList undone, long bytes) {
         reporter.begin("Restored", bytes);
         contents.read(jump, batches::add, landed -> undone.add(describe(landed)), reporter::advance);
+        contents.unnamedCommits().forEach((group, commits) -> undone.addUnnamed(nameOf(group), commits));
         batches.flush();
         undone.sync();
     }

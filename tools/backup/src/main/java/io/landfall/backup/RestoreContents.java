@@ -4,6 +4,7 @@ import io.landfall.api.BackupCatalog;
 import io.landfall.core.ledger.LedgerRecords;
 import io.landfall.core.wire.Encoder;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -25,6 +26,11 @@ public interface RestoreContents {
 
     /// At least the collection's highest revision. Call after [#read].
     long revision(int group);
+
+    /// By collection, how many commits are undone whose names nothing has. Call after [#read].
+    default Map<Integer, Long> unnamedCommits() {
+        return Map.of();
+    }
 
     /// Gives the same rows in the same order each time.
     ///

@@ -36,7 +36,10 @@ public final class RestorePlan {
                 chain.verifyFiles(reporter::advance);
                 finder.requireOneMeaning(cut, chain, folder.readableBefore(chain));
                 CutContents contents = new CutContents(extentsOf(chains, folder, reporter), cut);
-                contents.check();
+                Soundness soundness = contents.check();
+                if (soundness != Soundness.VERIFIED) {
+                    reporter.say(chain.folder() + " is intact, but not verified. " + soundness.caveat);
+                }
                 return new RestorePlan(contents, target);
             }
         }

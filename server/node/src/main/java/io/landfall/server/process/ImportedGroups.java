@@ -190,8 +190,7 @@ public final class ImportedGroups implements AutoCloseable {
     }
 
     /// Whether the counter's collection may have a transaction that the hold's lacks. That may have given the hold
-    /// back,
-    /// and no copy says which keys it deleted.
+    /// back, and no copy says which keys it deleted.
     public boolean mayHaveGivenBack(int holdGroup, int counterGroup) {
         return tears.contains(new ImportedLedger.Tear(counterGroup, holdGroup));
     }
