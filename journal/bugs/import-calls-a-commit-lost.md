@@ -13,6 +13,6 @@ A shard with no copy takes the latest horizon of the others, not 0, so its expir
 A watermark of another collection, or of another shard, proves nothing: it also covers tickets that it was never about.
 
 **Cost.** Exports have format 4, and more imports stop for a choice. A part that the operator includes has no revision, since none is known.
-[Two limits remain](../../docs/known-issues.md#bugs-in-the-last-resort), where no copy has the name or its parts.
+[Two limits remain](../../docs/known-issues.md#limits-that-no-fix-can-remove), where no copy has the name or its parts.
 
 **Test.** `ImportedLedgerTest` draws pruned changes, forgotten receipts and parts that only check.
