@@ -1,7 +1,9 @@
 """A function lands whole or not at all, also if it leaves a task behind."""
 
 import asyncio
+import itertools
 import unittest
+from unittest import mock
 
 from scripted import ScriptedNode
 
@@ -9,15 +11,50 @@ from landfall import AsyncLandfall
 
 
 class UnawaitedTasksTest(unittest.IsolatedAsyncioTestCase):
+    async def asyncSetUp(self):
+        asyncio.get_running_loop().set_debug(False)  # Or each turn records a stack trace.
+
     async def test_what_follows_gathered_reads_lands_too(self):
         self.assertCountEqual(await self.keys_written_behind(gathers=2), ["order", "lane"])
 
-    async def test_known_issue_work_behind_many_gathers_is_left_out(self):
-        """The known issue "Python can leave out work that a function did not await"."""
-        keys = await self.keys_written_behind(gathers=20)
+    async def test_that_holds_at_any_depth(self):
+        self.assertCountEqual(await self.keys_written_behind(gathers=500), ["order", "lane"])
+
+    async def test_a_task_that_has_yet_to_start_lands_too(self):
+        async def take(tx):
+            tx.put("c", "lane", 2)
+
+        self.assertCountEqual(await self.keys_written_beside(take), ["order", "lane"])
+
+    async def test_a_task_that_waits_for_something_else_is_not_waited_for(self):
+        self.assertEqual(await self.keys_written_beside(lambda _: asyncio.Event().wait()), ["order"])
+
+    async def test_a_task_that_never_rests_is_an_error_only_if_the_function_started_it(self):
+        async def spin(_):
+            for _ in itertools.count():
+                await asyncio.sleep(0)
+
+        with self.assertRaisesRegex(RuntimeError, "Await every task"):
+            await self.keys_written_beside(spin)
+        self.assertCountEqual(await self.keys_written_behind(gathers=2), ["order", "lane"])
+
+    async def test_known_issue_a_loop_that_hides_its_queue_leaves_deep_work_out(self):
+        """The known issue "On uvloop, Python can leave out work"."""
+        with mock.patch("landfall._own_work.asyncio", get_running_loop=object):
+            keys = await self.keys_written_behind(gathers=20)
         self.assertIn("order", keys)
         with self.assertRaises(AssertionError):
             self.assertIn("lane", keys)
+
+    async def keys_written_beside(self, work):
+        def book(tx):
+            self.addCleanup(asyncio.create_task(work(tx)).cancel)
+            tx.put("c", "order", 1)
+
+        node = ScriptedNode(self)
+        async with AsyncLandfall(node.address) as landfall:
+            await landfall.transact("b", book)
+        return [action.put.key for action in node.requests("submit")[0].parts[0].actions]
 
     async def keys_written_behind(self, gathers):
         tasks, has_read = [], asyncio.Event()

@@ -10,13 +10,14 @@ from landfall._client import BaseClient, Pages
 from landfall._cuts import Landed, Range, Resolved, Snapshot
 from landfall._draft import Draft
 from landfall._outcomes import Action, Fate, FollowedPartial, Outcome, Partial
+from landfall._own_work import let_own_work_run, owning_work
 from landfall._run import BaseTx, Run
 from landfall._values import Change, Entry, Reading, Value, as_int, as_text
 from landfall._waiting import AsyncioMailboxes, Mailboxes
 
 T = TypeVar("T")
 
-# An answer takes two turns of the loop to pass each `gather` or `wait_for`, and asyncio cannot say when it is idle.
+# For work that `let_own_work_run` cannot see: that of an older task, or on another kind of loop.
 _TURNS_TO_DELIVER = 16
 
 
@@ -57,6 +58,8 @@ class AsyncTx(BaseTx):
         for _ in range(_TURNS_TO_DELIVER if self._has_read_in_other_task else 0):
             if not self._run.open_reads:
                 await asyncio.sleep(0)
+        if not self._run.open_reads:
+            await let_own_work_run()
 
 
 class AsyncLandfall(BaseClient):
@@ -75,9 +78,10 @@ class AsyncLandfall(BaseClient):
         """As `Landfall.transact`. A function that reads nothing need not be async."""
 
         async def run(tx: AsyncTx) -> None:
-            if inspect.isawaitable(result := function(tx)):
-                await result
-            await tx._deliver_reads()
+            with owning_work():
+                if inspect.isawaitable(result := function(tx)):
+                    await result
+                await tx._deliver_reads()
 
         return await self._transact(name, fingerprint, AsyncTx, run)
 
