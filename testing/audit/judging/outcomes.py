@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 
 from judging.promise import expect, promise
-from judging.record import NO_REVISION, content_of, name_of, revision_of, value_of
+from judging.record import NO_REVISION, Transaction, content_of, name_of, revision_of, value_of
 from judging.serial import Rivals
 
 RETRYABLE = {"STALE", "EXISTS", "BUSY", "OVERTAKEN", "TIMED_OUT", "INTERRUPTED", "RESOLVED"}
@@ -192,6 +192,11 @@ def latest_reason(loss):
     return ran[-1] if ran and ("~repair" not in loss["id"] or ran[-1] == "PARTIAL_CLOSED") else loss.get("reason")
 
 
+def is_later_failed_add(other: Transaction, tx: Transaction) -> bool:
+    return ("~repair" not in tx.id and other.outcome.get("reason") in ABOUT_DATA - RETRYABLE
+            and int(other.id.partition("~")[2] or 1) > int(tx.id.partition("~")[2] or 1))
+
+
 def has_cause(record, tx, reason):
     if reason in ABOUT_DATA or reason == "OVERTAKEN":
         return any(part.get("reason") == reason for part in tx.outcome.get("parts", []))
@@ -200,7 +205,7 @@ def has_cause(record, tx, reason):
     if reason == "OTHER_ATTEMPT":
         other = record.transactions.get(tx.outcome.get("otherAttempt"))
         return (other and other is not tx and name_of(other.id) == name_of(tx.id) and other.sent < tx.known
-                and not (other.kind == "LOST" and other.known < tx.sent))
+                and (not (other.kind == "LOST" and other.known < tx.sent) or is_later_failed_add(other, tx)))
     if reason == "PARTIAL_CLOSED":
         return any(line["start"] < tx.known and f"{name_of(line['request']['id'])}~repair" == name_of(tx.id)
                    for line in record.calls["acknowledge"])

@@ -114,7 +114,7 @@ public sealed interface Outcome {
                     && !attempts.get(attempts.size() - 1).getId().equals(id());
         }
 
-        /** For {@code OTHER_ATTEMPT}, the attempt that was open or had landed; otherwise empty. */
+        /** For {@code OTHER_ATTEMPT}, the attempt that stood in its way; otherwise empty. */
         public String otherAttempt() {
             return answer.getOtherAttempt();
         }

@@ -73,16 +73,36 @@ class FinalLossTest {
         assertThat(scene.call("decline { name: 'n' }").getOutcome().getReason()).isEqualTo(Reason.DECLINED);
     }
 
-    /// See "An undone or sold-out name lands if its first ID is unused" among the known issues.
     @Test
-    void knownIssueASoldOutNameLandsAsItsUnusedFirstId() {
+    void aSoldOutNameLandsAsItsNextIdButNotAsAnEarlierUnusedOne() {
         scene.access.create("invoices");
-        new Model("n").lose(scene, 2, Reason.OUT_OF_BOUNDS);
+        new Model("n").lose(scene, 3, Reason.OUT_OF_BOUNDS);
 
-        Outcome.Kind first = scene.add("n", "invoices").getOutcome();
+        assertShutOut(scene, "n", "n~3");
+        assertShutOut(scene, "n~2", "n~3");
+        scene.commit("n~4", "invoices");
+    }
 
-        assertThatThrownBy(() -> assertThat(first).isNotEqualTo(Outcome.Kind.COMMITTED))
-                .isInstanceOf(AssertionError.class);
+    @Test
+    void norDoesAnUndoneOne(@TempDir Path folder) throws IOException {
+        scene.access.create("invoices");
+        long cut = scene.backUp(folder);
+        scene.commit("n~2", "invoices");
+        scene.backUp(folder);
+        try (BackupScene restored = new BackupScene(2)) {
+            restored.restore(folder, new Target.AtCut(cut));
+
+            assertShutOut(restored, "n", "n~2");
+        }
+    }
+
+    private static void assertShutOut(BackupScene at, String id, String finalLoss) {
+        Outcome loss = at.add(id, "invoices");
+
+        assertThat(loss.getReason()).isEqualTo(Reason.OTHER_ATTEMPT);
+        assertThat(loss.getOtherAttempt()).isEqualTo(finalLoss);
+        assertThat(loss.getFate().getFinalLoss()).isEqualTo(finalLoss);
+        assertThat(loss.getRetryable()).isFalse();
     }
 
     private final class Model {
@@ -116,7 +136,9 @@ class FinalLossTest {
                     reason == Reason.RESOLVED
                             ? "resolve { id: '%s' }".formatted(id(attempt))
                             : "submit { id: '%s' %s }".formatted(id(attempt), part));
-            losses.put(attempt, reason);
+            boolean isShutOut = reason != Reason.RESOLVED
+                    && losses.tailMap(attempt, false).keySet().stream().map(this::id).anyMatch(finalLoss()::equals);
+            losses.putIfAbsent(attempt, isShutOut ? Reason.OTHER_ATTEMPT : reason);
             losses.forEach((number, own) -> {
                 Outcome loss = at.lookUp(id(number));
                 assertThat(loss.getReason()).isEqualTo(own);

@@ -184,7 +184,8 @@ public final class Coordinator implements LeaderRole {
         } else if (open != null || record.landedAttempt() != 0) {
             loseToOtherAttempt(
                     from, submit, record, open != null ? open.header().id().attempt() : record.landedAttempt());
-
+        } else if (record.shutOutBy() != 0) {
+            loseToOtherAttempt(from, submit, record, record.shutOutBy());
         } else if (record.hasNothingToRepair()) {
             proposals.answer(
                     from,

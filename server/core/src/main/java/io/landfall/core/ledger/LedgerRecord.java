@@ -60,6 +60,11 @@ public final class LedgerRecord {
         return new NameFate(id.attempt(), soFar, null, null, losses());
     }
 
+    /// The later attempt whose final loss shuts this one out, or 0.
+    public int shutOutBy() {
+        return isRepair() ? 0 : losses().shuttingOut(id.attempt()).map(LostAttempts.Loss::attempt).orElse(0);
+    }
+
     private LostAttempts losses() {
         return name.outcome == null || name.outcome.landed()
                 ? name.laterLosses

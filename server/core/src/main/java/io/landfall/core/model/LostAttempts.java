@@ -60,6 +60,14 @@ public record LostAttempts(List<Loss> listed, int unlisted) {
                 .or(() -> lastToRun.filter(loss -> loss.reason.isFailedAdd()));
     }
 
+    /// The final loss that shuts out this unused attempt, since that would come before it. A second delivery begins at
+    /// 1, and must not land for finding it free. Only [#next], or a higher number, goes on past a final loss.
+    public Optional<Loss> shuttingOut(int attempt) {
+        return listed.isEmpty()
+                ? Optional.empty()
+                : finalLoss(false).filter(loss -> attempt < loss.attempt && attempt != next());
+    }
+
     /// Whether it was undone, or is the last that ran and is followed only by some that met no data.
     private static boolean decidesRetry(Loss loss, List<Loss> all) {
         List<Loss> later = all.subList(all.indexOf(loss) + 1, all.size());

@@ -10,7 +10,7 @@ import java.util.List;
 /// What became of a transaction.
 ///
 /// @param reason why it was lost
-/// @param otherAttempt for [Reason#OTHER_ATTEMPT], the attempt that was open or had landed; else 0
+/// @param otherAttempt for [Reason#OTHER_ATTEMPT], the attempt that stood in its way; else 0
 public record TransactionOutcome(Kind kind, Reason reason, int otherAttempt, List<Share> parts, AttemptStamp stamp) {
     public enum Kind implements Numbered {
         COMMITTED(0),

@@ -219,8 +219,21 @@ final class RefusalsWereTrue extends Promise {
     private static boolean otherAttemptStoodInTheWay(Facts facts, Dossier dossier) {
         long firstAsked =
                 dossier.calls().stream().mapToLong(Operation::startNanos).min().orElseThrow();
-        return wasOpenOrLanded(
-                facts.dossier(dossier.outcome().getOtherAttempt()), dossier, firstAsked, dossier.finalNanos());
+        Dossier other = facts.dossier(dossier.outcome().getOtherAttempt());
+        return wasOpenOrLanded(other, dossier, firstAsked, dossier.finalNanos())
+                || (other != null && wasALaterFailedAdd(other, dossier));
+    }
+
+    private static boolean wasALaterFailedAdd(Dossier other, Dossier asked) {
+        return other.name().equals(asked.name())
+                && !asked.name().contains("~repair")
+                && number(other) > number(asked)
+                && other.submittedNanos() <= asked.finalNanos()
+                && List.of(Reason.OUT_OF_BOUNDS, Reason.NOT_AN_INTEGER, Reason.OVERFLOW).contains(other.outcome().getReason());
+    }
+
+    private static long number(Dossier attempt) {
+        return attempt.id().equals(attempt.name()) ? 1 : Long.parseLong(attempt.id().substring(attempt.name().length() + 1));
     }
 
     private static boolean wasOpenOrLanded(@Nullable Dossier other, Dossier asked, long fromNanos, long toNanos) {
