@@ -40,14 +40,16 @@ public final class KeyFolder {
         return keys;
     }
 
-    /// As at the start. Open sessions would outlive the removal of a key, so only a restart changes these.
+    /// Follows `tokens.pub`.
     public TokenVerifier tokens() {
         return tokens;
     }
 
-    /// Says whether there are new keys. The files are compared by content, since a mounted secret changes by a link.
+    /// Says whether there are new certificates. The files are compared by content, since a mounted secret changes by a link.
     /// One thread at a time may call.
     public boolean reloadIfChanged() throws IOException, GeneralSecurityException {
+        // First, so that certificates which do not fit cannot keep a removed key alive.
+        tokens.trustOnly(Pem.publicKeys(folder.resolve("tokens.pub")));
         // Read first, so that a file which changes during the load is loaded again.
         byte[][] found = contents();
         if (Arrays.deepEquals(found, loaded)) {

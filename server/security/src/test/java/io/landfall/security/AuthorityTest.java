@@ -1,5 +1,6 @@
 package io.landfall.security;
 
+import java.security.cert.CertificateException;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -130,20 +131,18 @@ class AuthorityTest {
         assertThatThrownBy(() -> Grant.parse("write:")).isInstanceOf(IllegalArgumentException.class);
     }
 
-    /// See "A key that is removed from `tokens.pub`" among the known issues.
     @Test
-    void knownIssueARemovedKeyCountsUntilARestart() throws Exception {
-        String secret = Files.readString(authority.adminToken()).strip();
+    void aRemovedKeyEndsItsTokensAlsoWhileTheCertificatesDoNotFit() throws Exception {
         KeyFolder running = new KeyFolder(node, List.of());
-        Path other = Authority.openOrCreate(temp.resolve("b"), DAY).certify(List.of("a.example"), DAY);
-        Files.write(node.resolve("tokens.pub"), Files.readAllBytes(other.resolve("tokens.pub")));
-        assertThat(new KeyFolder(node, List.of()).tokens().verify(secret))
-                .as("after a restart")
-                .isEmpty();
+        Authority next = Authority.openOrCreate(temp.resolve("b"), DAY);
+        Path other = next.certify(List.of("a.example"), DAY);
+        for (String file : List.of("node.crt", "tokens.pub")) {
+            Files.write(node.resolve(file), Files.readAllBytes(other.resolve(file)));
+        }
 
-        var _ = running.reloadIfChanged();
+        assertThatThrownBy(running::reloadIfChanged).isInstanceOf(CertificateException.class);
 
-        assertThatThrownBy(() -> assertThat(running.tokens().verify(secret)).isEmpty())
-                .isInstanceOf(AssertionError.class);
+        assertThat(running.tokens().verify(Files.readString(authority.adminToken()).strip())).isEmpty();
+        assertThat(running.tokens().verify(Files.readString(next.adminToken()).strip())).isPresent();
     }
 }

@@ -6,7 +6,6 @@ import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.RequestHeaders;
 import io.grpc.Status;
 import io.landfall.security.Grant;
-import io.landfall.security.Token;
 import io.landfall.security.TokenVerifier;
 import io.landfall.server.common.ApiException;
 import java.util.function.BooleanSupplier;
@@ -47,10 +46,10 @@ public final class Authenticator {
         String secret = secretIn(headers.get(HttpHeaderNames.AUTHORIZATION, ""));
         Caller caller = verified.getIfPresent(secret);
         if (caller == null) {
-            Token token = verifier.verify(secret)
+            TokenVerifier.Signed signed = verifier.signed(secret)
                     .orElseThrow(
                             () -> unauthenticated("the token is not one of this cluster's: get one from its operator"));
-            caller = new Permissions(token, isRevoked, knowsItsRevocations, agreedMillis);
+            caller = new Permissions(signed, isRevoked, knowsItsRevocations, agreedMillis);
             verified.put(secret, caller);
         }
         caller.requireCurrent();

@@ -1,5 +1,6 @@
 package io.landfall.server.auth;
 
+import io.landfall.security.TokenVerifier;
 import static io.landfall.security.Grant.Level.ADMIN;
 import static io.landfall.security.Grant.Level.READ;
 import static io.landfall.security.Grant.Level.WRITE;
@@ -39,6 +40,7 @@ import java.util.function.Predicate;
 /// The rules use only the token and the message, so a booking asks nobody for permission.
 final class Permissions implements Caller {
     private final Token token;
+    private final BooleanSupplier isTrusted;
     private final Predicate<String> isRevoked;
     private final BooleanSupplier knowsItsRevocations;
     private final LongSupplier agreedMillis;
@@ -46,8 +48,9 @@ final class Permissions implements Caller {
             new VisibleFates(outcome -> mayInAll(READ, outcome), collection -> may(READ, collection));
 
     Permissions(
-            Token token, Predicate<String> isRevoked, BooleanSupplier knowsItsRevocations, LongSupplier agreedMillis) {
-        this.token = token;
+            TokenVerifier.Signed signed, Predicate<String> isRevoked, BooleanSupplier knowsItsRevocations, LongSupplier agreedMillis) {
+        token = signed.token();
+        isTrusted = signed.isTrusted();
         this.isRevoked = isRevoked;
         this.knowsItsRevocations = knowsItsRevocations;
         this.agreedMillis = agreedMillis;
@@ -64,6 +67,9 @@ final class Permissions implements Caller {
         // Either clock ends it, so that no clock which is behind lengthens its life.
         if (System.currentTimeMillis() >= expires || agreedMillis.getAsLong() >= expires) {
             throw Authenticator.unauthenticated("the token expired at " + token.expires() + ": get a new one");
+        }
+        if (!isTrusted.getAsBoolean()) {
+            throw Authenticator.unauthenticated("the key that signed the token has been withdrawn: get a new one");
         }
         if (isRevoked.test(token.id())) {
             throw Authenticator.unauthenticated("the token has been revoked: get a new one");

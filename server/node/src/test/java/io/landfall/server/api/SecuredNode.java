@@ -31,12 +31,15 @@ final class SecuredNode implements AutoCloseable {
 
     final Authority authority;
     final NodeKeys keys;
+    final Path keyFiles;
+    final KeyFolder own;
     final ScriptedNode node;
     private final ClientFactory clients;
 
     SecuredNode(Path folder, Duration patience) throws IOException, GeneralSecurityException {
         authority = Authority.openOrCreate(folder, DAY);
-        KeyFolder own = new KeyFolder(authority.certify(List.of("127.0.0.1"), DAY), List.of());
+        keyFiles = authority.certify(List.of("127.0.0.1"), DAY);
+        own = new KeyFolder(keyFiles, List.of());
         keys = own.current();
         node = new ScriptedNode(new ApiSettings(own, List.of(), patience));
         clients = ClientFactory.builder()

@@ -42,6 +42,18 @@ class TokenChecksTest {
         assertThat(reply.body()).contains("expired");
     }
 
+    @Test
+    void aTokenThatIsInUseEndsWhenItsKeyIsRemoved(@TempDir Path folder) throws Exception {
+        String secret = Files.readString(secured.authority.adminToken()).strip();
+        assertThat(askWith(secret).code()).isEqualTo(OK);
+        Path other = Authority.openOrCreate(folder.resolve("other"), SecuredNode.DAY).certify(List.of("127.0.0.1"), SecuredNode.DAY);
+        Files.write(secured.keyFiles.resolve("tokens.pub"), Files.readAllBytes(other.resolve("tokens.pub")));
+
+        var _ = secured.own.reloadIfChanged();
+
+        assertThat(askWith(secret).code()).isEqualTo(UNAUTHENTICATED);
+    }
+
     /// See "Forged tokens and TLS handshakes" among the known issues. Each such answer has cost a signature's check.
     @Test
     void knownIssueAStrangerIsNeverTurnedAwayUnchecked(@TempDir Path folder) throws Exception {
