@@ -20,6 +20,6 @@ The fourth was not foreseen: the test for the second found it.
 
 **Not chosen.** Joining wrapped lines would guess, and cannot tell a note from the token's end. Silencing gRPC's logger would mend the command and not the applications.
 
-**What is left.** A secret that is given as a key, a value or an ID is data, and is stored and shown as such. gRPC's debug logging prints headers.
+**What is left.** A secret that is given as a key, a value or an ID is data, and is stored and shown as such.
 
 **The tests.** `CredentialsTest`, `SecretArgumentsTest` and the Node.js client's `security.test.ts`.

@@ -61,6 +61,7 @@ public final class Credentials {
      *     It must not block for long.
      */
     public static Credentials of(@Nullable Path ca, Supplier<String> token) {
+        TokenlessLoggers.install();
         Supplier<ChannelCredentials> trust = rereading(ca);
         return new Credentials(() -> CompositeChannelCredentials.create(trust.get(), new Bearer(token)));
     }

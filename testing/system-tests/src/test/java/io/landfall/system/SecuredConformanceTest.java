@@ -89,7 +89,7 @@ class SecuredConformanceTest {
     }
 
     @Test
-    void knownIssueTheDebugLogPrintsTokens() throws IOException {
+    void theDebugLogPrintsNoToken() throws IOException {
         String token = Files.readString(LocalCluster.authorityIn(dir).resolve("admin.token"))
                 .strip();
         var debug = Map.of("JAVA_TOOL_OPTIONS", "-Dorg.slf4j.simpleLogger.defaultLogLevel=debug");
@@ -98,8 +98,7 @@ class SecuredConformanceTest {
                 .err();
 
         assertThat(log).as("the scene").contains("OUTBOUND HEADERS");
-        KnownIssue.stillBreaks(
-                "gRPC's debug log prints tokens", () -> assertThat(log).doesNotContain(token));
+        assertThat(log).doesNotContain(token);
     }
 
     private static String caOf(String authority) {
