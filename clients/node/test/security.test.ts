@@ -2,6 +2,7 @@
 // grant `read`, and D/stranger must be another authority.
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { execFileSync, spawn } from "node:child_process";
 import { readFileSync, rmSync, writeFileSync } from "node:fs";
 import { type AddressInfo, connect as dial, createServer } from "node:net";
 import { test, type TestContext } from "node:test";
@@ -75,6 +76,17 @@ test("each connection trusts the last CA file that could be read", async (t) => 
   await assert.doesNotReject(renewed.listCollections());
   rmSync(caFile);
   await assert.doesNotReject(bereft.listCollections());
+});
+
+test("a CA file that is a pipe is read once", async (t) => {
+  const pipe = (process.env.LANDFALL_CA = `${dir}/piped-ca.crt`);
+  execFileSync("mkfifo", [pipe]);
+  t.after(() => rmSync(pipe));
+  spawn("sh", ["-c", 'printf %s "$1" > "$0"', pipe, String(ca)]);
+  const landfall = connect(t, { token });
+  delete process.env.LANDFALL_CA;
+
+  await assert.doesNotReject(landfall.listCollections());
 });
 
 const wrong: Record<string, Options> = {

@@ -1,6 +1,8 @@
 """The CA file is replaced while the client runs."""
 
+import os
 import tempfile
+import threading
 import unittest
 from pathlib import Path
 from unittest import mock
@@ -19,3 +21,13 @@ class NewAuthorityTest(unittest.TestCase):
                 change()
                 credentials.channel_to("127.0.0.1:1")
                 grpc.ssl_channel_credentials.assert_called_with(new)
+
+    def test_a_pipe_is_read_once(self):
+        pem = b"-----BEGIN CERTIFICATE-----piped"
+        with mock.patch("landfall._credentials.grpc") as grpc, tempfile.TemporaryDirectory() as folder:
+            os.mkfifo(ca := Path(folder, "ca.crt"))
+            threading.Thread(target=ca.write_bytes, args=[pem], daemon=True).start()
+            connecting = threading.Thread(target=Credentials(ca, "token").channel_to, args=["127.0.0.1:1"], daemon=True)
+            connecting.start()
+            connecting.join(60)
+            grpc.ssl_channel_credentials.assert_called_with(pem)

@@ -42,7 +42,7 @@ class Credentials:
         target = f"dns:///{address}"  # Or a host named "unix" would be taken for a scheme.
         if self._ca is None and self._token is None:
             return grpc.insecure_channel(target, _CHANNEL_OPTIONS)
-        if self._ca_file is not None:
+        if self._ca_file is not None and os.path.isfile(self._ca_file):  # A pipe would block a second reader.
             with contextlib.suppress(OSError, ValueError):  # The file is being replaced, or was a temporary one.
                 self._ca = _read_ca(self._ca_file)
         return grpc.secure_channel(target, grpc.ssl_channel_credentials(self._ca), _CHANNEL_OPTIONS)

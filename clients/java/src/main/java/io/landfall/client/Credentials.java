@@ -150,7 +150,8 @@ public final class Credentials {
         AtomicReference<ChannelCredentials> latest = new AtomicReference<>(trusting(ca));
         return () -> latest.updateAndGet(earlier -> {
             try {
-                return trusting(ca);
+                // A pipe gives its content once, and then blocks whoever opens it.
+                return ca == null || Files.isRegularFile(ca) ? trusting(ca) : earlier;
             } catch (UncheckedIOException | IllegalArgumentException e) {
                 return earlier; // The file is being replaced, or was a temporary one.
             }
