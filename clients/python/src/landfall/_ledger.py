@@ -36,6 +36,11 @@ class Ledger:
         call = pb.Call(resolve={"id": id, "wait": {"seconds": 1}})
         return await self._until_final(id, call, call.resolve, deadline)
 
+    async def recall(self, id: str, deadline: float) -> pb.Outcome:
+        """For an ID that is known to have ended. Unlike a resolve, it needs no right to write where that did."""
+        call = pb.Call(lookup={"id": id})
+        return await self._until_final(id, call, call.lookup, deadline)
+
     async def decline(self, name: str, why: pb.Declined, deadline: float, *, unless_final: bool = False) -> pb.Outcome:
         call = pb.Call(decline=pb.DeclineRequest(name=name, why=why, unless_final=unless_final))
         return await self._until_final(name, call, call.decline, deadline)

@@ -69,7 +69,7 @@ class NameWalk:
     async def skip_lost_repairs(self) -> pb.Outcome | None:
         """A booking that was refused stays refused. A partial still needs its repair, so this finds an unused ID."""
         try:
-            while (known := await self._ledger.lookup(self.id, self._deadline)) is not None:
+            while (known := await self._next_visible_repair()) is not None:
                 outcome = await self._when_final(known)
                 if outcome.outcome != _LOST or outcome.reason == pb.PARTIAL_CLOSED:
                     return outcome
@@ -79,6 +79,16 @@ class NameWalk:
                 return pending(self.id, f"{error.message} Call again.")
             raise
         return None
+
+    async def _next_visible_repair(self) -> pb.Outcome | None:
+        """Only the refusal to show a lost repair comes with a fate."""
+        while True:
+            try:
+                return await self._ledger.lookup(self.id, self._deadline)
+            except LandfallError as error:
+                if error.code is not Code.PERMISSION_DENIED or not error.proto.HasField("fate"):
+                    raise
+                self.number += 1
 
     async def decline(self, why: pb.Declined) -> pb.Outcome:
         """The ledger answers with whatever decided the name, which may be an earlier or a racing call."""
@@ -156,7 +166,7 @@ class NameWalk:
         return await self._ledger.resolve(so_far.id, self._deadline) if so_far.outcome == _PENDING else so_far
 
     async def _follow_final_loss(self, fate: pb.Fate) -> pb.Outcome | None:
-        return await self.on_known(await self._ledger.resolve(fate.final_loss, self._deadline))
+        return await self.on_known(await self._ledger.recall(fate.final_loss, self._deadline))
 
     def _move_past(self, loss: pb.Outcome) -> None:
         """Skips the losses of earlier calls. Unless the advice is to retry, it stops at the last, which decides."""

@@ -91,15 +91,18 @@ final class RepairCommand extends OutcomeReport implements Callable<Integer> {
     /// Empty if the ID belongs to someone else's attempt, which was lost. Unlike the client's `repair`, this submits
     /// once, since checks that were typed in would only fail again.
     private static Optional<Outcome> attempt(Landfall landfall, Transaction repair) {
-        if (landfall.lookup(repair.getId()).isPresent()) {
-            return earlier(landfall, repair.getId());
-        }
         try {
+            if (landfall.lookup(repair.getId()).isPresent()) {
+                return earlier(landfall, repair.getId());
+            }
             Outcome outcome = landfall.submit(repair);
             return outcome instanceof Outcome.Lost lost && lost.reason() == Reason.OTHER_ATTEMPT
                     ? earlier(landfall, lost.otherAttempt())
                     : Optional.of(outcome);
         } catch (LandfallException e) {
+            if (e.code() == Status.Code.PERMISSION_DENIED && e.fate().isPresent()) {
+                return Optional.empty(); // Only the refusal to show a lost repair comes with a fate.
+            }
             if (e.code() != Status.Code.ALREADY_EXISTS || e.isOtherRequest()) {
                 throw e;
             }

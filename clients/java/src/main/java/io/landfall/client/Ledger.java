@@ -63,6 +63,11 @@ record Ledger(Cluster cluster, int callId, String fingerprint) {
                 id, Call.newBuilder().setResolve(about(id).setWait(RESOLVE_WAIT)), EncodedParts.NONE, deadline);
     }
 
+    /** For an ID that is known to have ended. Unlike a resolve, it needs no right to write where that did. */
+    CompletableFuture<Outcome> recall(String id, long deadline) {
+        return untilFinal(id, Call.newBuilder().setLookup(about(id)), EncodedParts.NONE, deadline);
+    }
+
     CompletableFuture<Outcome> decline(String name, Declined why, boolean unlessFinal, long deadline) {
         var request = DeclineRequest.newBuilder()
                 .setName(name)

@@ -74,6 +74,9 @@ final class NameWalk {
         then(ledger.lookup(id(), deadline), (known, error) -> {
             if (error instanceof LandfallException e && e.isUnanswered()) {
                 result.complete(Ledger.pending(id(), e.getMessage() + " Call again."));
+            } else if (error instanceof LandfallException e && isHiddenLoss(e)) {
+                number++;
+                skipLostRepairs(next);
             } else if (error != null) {
                 fail(error);
             } else if (known.isEmpty()) {
@@ -103,8 +106,23 @@ final class NameWalk {
         } else if (finalLoss(loss).isEmpty() || finalLoss(loss).equals(loss.id())) {
             result.complete(loss);
         } else {
-            whenFinal(Ledger.pending(finalLoss(loss), ""), deciding -> onKnown(deciding, next));
+            followFinalLoss(finalLoss(loss), next);
         }
+    }
+
+    /** Only the refusal to show a lost repair comes with a fate. */
+    private static boolean isHiddenLoss(LandfallException refusal) {
+        return refusal.code() == Status.Code.PERMISSION_DENIED && refusal.fate().isPresent();
+    }
+
+    private void followFinalLoss(String id, Runnable next) {
+        then(ledger.recall(id, deadline), (loss, error) -> {
+            if (isLastingRefusal(error)) {
+                fail(error);
+            } else {
+                onKnown(error == null ? loss : Ledger.pending(id, ""), next);
+            }
+        });
     }
 
     /** The ID of the loss that speaks for the name, or empty. */
@@ -196,9 +214,7 @@ final class NameWalk {
             if (error != null) {
                 onFateUnknown(failure, error);
             } else if (fate.isPresent() && !fate.get().answer().getFinalLoss().isEmpty()) {
-                whenFinal(
-                        Ledger.pending(fate.get().answer().getFinalLoss(), ""),
-                        loss -> onKnown(loss, () -> fail(failure)));
+                followFinalLoss(fate.get().answer().getFinalLoss(), () -> fail(failure));
             } else if (fate.isEmpty() || fate.get().state() == State.LOST) {
                 fail(failure);
             } else if (fate.get().outcome().isEmpty()) {

@@ -1,5 +1,6 @@
 package io.landfall.server.auth;
 
+import io.landfall.core.model.TransactionId;
 import io.landfall.security.TokenVerifier;
 import static io.landfall.security.Grant.Level.ADMIN;
 import static io.landfall.security.Grant.Level.READ;
@@ -284,10 +285,20 @@ final class Permissions implements Caller {
             try {
                 shown = visiblePartOf(answer, level);
             } catch (ApiException refusal) {
-                shown = refuse(answer.getTag(), refusal);
+                shown = withFateOfLostRepair(refuse(answer.getTag(), refusal), answer.getOutcome());
             }
             answers.accept(new ClientAnswer.Built(shown));
         };
+    }
+
+    /// Tells a worker to go on past another's lost plan. A lookup of any unused attempt would give it the same fate.
+    private Answer withFateOfLostRepair(Answer refusal, Outcome hidden) {
+        if (hidden.getOutcome() != Outcome.Kind.LOST || !hidden.hasFate() || !hidden.getId().contains(TransactionId.REPAIR)) {
+            return refusal;
+        }
+        Answer.Builder told = refusal.toBuilder();
+        told.getFailureBuilder().setFate(fates.narrow(hidden.getFate()));
+        return told.build();
     }
 
     private void require(Grant.Level level, String collection) {

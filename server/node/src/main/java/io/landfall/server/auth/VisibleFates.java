@@ -55,7 +55,7 @@ final class VisibleFates {
         return fate;
     }
 
-    private Fate narrow(Fate fate) {
+    Fate narrow(Fate fate) {
         if (fate.hasOutcome() && !maySee.test(fate.getOutcome())) {
             return withheld(fate);
         }
