@@ -45,7 +45,8 @@ public final class KeyFolder {
         return tokens;
     }
 
-    /// Says whether there are new certificates. The files are compared by content, since a mounted secret changes by a link.
+    /// Says whether there are new certificates. The files are compared by content, since a mounted secret changes by a
+    /// link.
     /// One thread at a time may call.
     public boolean reloadIfChanged() throws IOException, GeneralSecurityException {
         // First, so that certificates which do not fit cannot keep a removed key alive.

@@ -1,6 +1,5 @@
 package io.landfall.security;
 
-import java.util.function.BooleanSupplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.nimbusds.jose.JOSEException;
@@ -11,6 +10,7 @@ import java.security.interfaces.ECPublicKey;
 import java.text.ParseException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /// Tells whether the authority signed a token. It holds only public keys, so a node cannot make tokens.
 public final class TokenVerifier {
@@ -26,7 +26,9 @@ public final class TokenVerifier {
     /// A key that stays keeps its object, so that each call's look for it compares no bytes. One thread may call.
     void trustOnly(List<ECPublicKey> next) {
         List<ECPublicKey> before = keys;
-        keys = next.stream().map(key -> before.contains(key) ? before.get(before.indexOf(key)) : key).toList();
+        keys = next.stream()
+                .map(key -> before.contains(key) ? before.get(before.indexOf(key)) : key)
+                .toList();
     }
 
     /// Empty if it is forged or malformed. It may still have expired, or been revoked.

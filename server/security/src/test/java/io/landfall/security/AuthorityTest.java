@@ -1,6 +1,5 @@
 package io.landfall.security;
 
-import java.security.cert.CertificateException;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
@@ -142,7 +142,10 @@ class AuthorityTest {
 
         assertThatThrownBy(running::reloadIfChanged).isInstanceOf(CertificateException.class);
 
-        assertThat(running.tokens().verify(Files.readString(authority.adminToken()).strip())).isEmpty();
-        assertThat(running.tokens().verify(Files.readString(next.adminToken()).strip())).isPresent();
+        assertThat(running.tokens()
+                        .verify(Files.readString(authority.adminToken()).strip()))
+                .isEmpty();
+        assertThat(running.tokens().verify(Files.readString(next.adminToken()).strip()))
+                .isPresent();
     }
 }

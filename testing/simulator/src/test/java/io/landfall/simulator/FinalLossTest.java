@@ -1,7 +1,6 @@
 package io.landfall.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.api.Answer;
 import io.landfall.api.Outcome;
@@ -137,7 +136,9 @@ class FinalLossTest {
                             ? "resolve { id: '%s' }".formatted(id(attempt))
                             : "submit { id: '%s' %s }".formatted(id(attempt), part));
             boolean isShutOut = reason != Reason.RESOLVED
-                    && losses.tailMap(attempt, false).keySet().stream().map(this::id).anyMatch(finalLoss()::equals);
+                    && losses.tailMap(attempt, false).keySet().stream()
+                            .map(this::id)
+                            .anyMatch(finalLoss()::equals);
             losses.putIfAbsent(attempt, isShutOut ? Reason.OTHER_ATTEMPT : reason);
             losses.forEach((number, own) -> {
                 Outcome loss = at.lookUp(id(number));

@@ -62,7 +62,11 @@ public final class LedgerRecord {
 
     /// The later attempt whose final loss shuts this one out, or 0.
     public int shutOutBy() {
-        return isRepair() ? 0 : losses().shuttingOut(id.attempt()).map(LostAttempts.Loss::attempt).orElse(0);
+        return isRepair()
+                ? 0
+                : losses().shuttingOut(id.attempt())
+                        .map(LostAttempts.Loss::attempt)
+                        .orElse(0);
     }
 
     private LostAttempts losses() {

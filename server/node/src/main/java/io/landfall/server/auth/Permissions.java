@@ -1,7 +1,5 @@
 package io.landfall.server.auth;
 
-import io.landfall.core.model.TransactionId;
-import io.landfall.security.TokenVerifier;
 import static io.landfall.security.Grant.Level.ADMIN;
 import static io.landfall.security.Grant.Level.READ;
 import static io.landfall.security.Grant.Level.WRITE;
@@ -20,8 +18,10 @@ import io.landfall.api.OutcomeRequest;
 import io.landfall.api.OverviewRequest;
 import io.landfall.api.PartOutcome;
 import io.landfall.api.StatusRequest;
+import io.landfall.core.model.TransactionId;
 import io.landfall.security.Grant;
 import io.landfall.security.Token;
+import io.landfall.security.TokenVerifier;
 import io.landfall.server.CallRunner;
 import io.landfall.server.calls.ClientAnswer;
 import io.landfall.server.calls.ClientCall;
@@ -49,7 +49,10 @@ final class Permissions implements Caller {
             new VisibleFates(outcome -> mayInAll(READ, outcome), collection -> may(READ, collection));
 
     Permissions(
-            TokenVerifier.Signed signed, Predicate<String> isRevoked, BooleanSupplier knowsItsRevocations, LongSupplier agreedMillis) {
+            TokenVerifier.Signed signed,
+            Predicate<String> isRevoked,
+            BooleanSupplier knowsItsRevocations,
+            LongSupplier agreedMillis) {
         token = signed.token();
         isTrusted = signed.isTrusted();
         this.isRevoked = isRevoked;
@@ -293,7 +296,9 @@ final class Permissions implements Caller {
 
     /// Tells a worker to go on past another's lost plan. A lookup of any unused attempt would give it the same fate.
     private Answer withFateOfLostRepair(Answer refusal, Outcome hidden) {
-        if (hidden.getOutcome() != Outcome.Kind.LOST || !hidden.hasFate() || !hidden.getId().contains(TransactionId.REPAIR)) {
+        if (hidden.getOutcome() != Outcome.Kind.LOST
+                || !hidden.hasFate()
+                || !hidden.getId().contains(TransactionId.REPAIR)) {
             return refusal;
         }
         Answer.Builder told = refusal.toBuilder();

@@ -170,7 +170,14 @@ class PermissionsTest {
     @Test
     void aHiddenLostRepairGivesOnlyTheVisiblePartOfItsFate() throws Exception {
         Answer.Builder loss = outcome(Outcome.Kind.LOST, "payroll").toBuilder();
-        loss.getOutcomeBuilder().setId("a~repair").getFateBuilder().setState(Fate.State.LOST).setNextId("a~repair~2").addAttemptsBuilder().setId("a~repair").addCollections("payroll");
+        loss.getOutcomeBuilder()
+                .setId("a~repair")
+                .getFateBuilder()
+                .setState(Fate.State.LOST)
+                .setNextId("a~repair~2")
+                .addAttemptsBuilder()
+                .setId("a~repair")
+                .addCollections("payroll");
         secured.node.answer = loss.build();
 
         SecuredNode.Reply hidden = get("/v1/transactions/a~repair", secured.bearer("", "write:orders-"));

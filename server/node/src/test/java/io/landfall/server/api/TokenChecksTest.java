@@ -46,7 +46,8 @@ class TokenChecksTest {
     void aTokenThatIsInUseEndsWhenItsKeyIsRemoved(@TempDir Path folder) throws Exception {
         String secret = Files.readString(secured.authority.adminToken()).strip();
         assertThat(askWith(secret).code()).isEqualTo(OK);
-        Path other = Authority.openOrCreate(folder.resolve("other"), SecuredNode.DAY).certify(List.of("127.0.0.1"), SecuredNode.DAY);
+        Path other = Authority.openOrCreate(folder.resolve("other"), SecuredNode.DAY)
+                .certify(List.of("127.0.0.1"), SecuredNode.DAY);
         Files.write(secured.keyFiles.resolve("tokens.pub"), Files.readAllBytes(other.resolve("tokens.pub")));
 
         var _ = secured.own.reloadIfChanged();

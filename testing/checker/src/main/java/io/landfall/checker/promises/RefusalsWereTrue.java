@@ -229,11 +229,14 @@ final class RefusalsWereTrue extends Promise {
                 && !asked.name().contains("~repair")
                 && number(other) > number(asked)
                 && other.submittedNanos() <= asked.finalNanos()
-                && List.of(Reason.OUT_OF_BOUNDS, Reason.NOT_AN_INTEGER, Reason.OVERFLOW).contains(other.outcome().getReason());
+                && List.of(Reason.OUT_OF_BOUNDS, Reason.NOT_AN_INTEGER, Reason.OVERFLOW)
+                        .contains(other.outcome().getReason());
     }
 
     private static long number(Dossier attempt) {
-        return attempt.id().equals(attempt.name()) ? 1 : Long.parseLong(attempt.id().substring(attempt.name().length() + 1));
+        return attempt.id().equals(attempt.name())
+                ? 1
+                : Long.parseLong(attempt.id().substring(attempt.name().length() + 1));
     }
 
     private static boolean wasOpenOrLanded(@Nullable Dossier other, Dossier asked, long fromNanos, long toNanos) {
