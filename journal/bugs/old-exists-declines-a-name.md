@@ -6,7 +6,7 @@
 
 **The cause.** It sent the same content under the same ID, and took the replayed loss for news.
 
-**The fix.** A replayed loss only moves the call to the next attempt. Java's rule for checks by hand was read too: it needs a second loss, and declines nothing.
+**The fix.** A replayed loss only moves the call to the next attempt, unless the name is already declined. The first version lacked that exception, so a repeat no longer named the key, as `NamesTest` showed. Java's rule for checks by hand was read too: it needs a second loss, and declines nothing.
 
 **Cost.** One more attempt, if the key does still exist.
 

@@ -151,8 +151,8 @@ class Attempts(Generic[TxT]):
 
     def _insert_that_would_fail_again(self, run: Run, loss: pb.Outcome) -> pb.PartOutcome | None:
         """A function that read anything gets a second chance, because it may have made the key from a stale read."""
-        if loss.replay:
-            return None  # The key may have been deleted since that earlier call.
+        if loss.replay and loss.fate.state != pb.Fate.DECLINED:
+            return None  # An earlier call's loss only explains a decline that stands, since the key may be gone by now.
         for part in loss.parts:
             if part.reason == pb.EXISTS and part.key not in run.seen.get(part.collection, ()):
                 again = not run.seen or (part.collection, part.key) in self._failed_inserts

@@ -236,10 +236,11 @@ final class Attempts {
     /**
      * The part, if a new attempt would only insert the same existing key. A function that read anything gets a second
      * chance, because it may have made the key from a stale read, such as of the next free number. An earlier
-     * call's loss shows nothing, since the key may have been deleted since.
+     * call's loss only explains a decline that stands, since the key may be gone by now.
      */
     private @Nullable PartOutcome insertThatWouldFailAgain(Outcome.Lost loss, ReadingDraft draft) {
-        PartOutcome insert = loss.replay() || NameWalk.isLostForGood(loss) ? null : draft.blindInsert(loss);
+        boolean isOld = loss.replay() && loss.answer().getFate().getState() != io.landfall.api.Fate.State.DECLINED;
+        PartOutcome insert = isOld || NameWalk.isLostForGood(loss) ? null : draft.blindInsert(loss);
         return insert != null && (!draft.readOrCheckedAnything() || !failedInserts.add(insert)) ? insert : null;
     }
 
