@@ -75,6 +75,22 @@ class ExpiryTest {
     }
 
     @Test
+    void manyCountersThatTakeNoAddDoNotDelayOtherKeysByARoundEach() {
+        scene.commit(part(
+                "a",
+                IntStream.range(0, 250)
+                                .mapToObj(n -> "actions { put { key: 'text/%d' text: 'x' } }".formatted(n)
+                                        + put("hold/" + n, 1, expiry(5, "a", "text/" + n, 1)))
+                                .collect(joining())
+                        + put("sound", 1, expiry(5, "a", "lane", 1))));
+        delayEveryLink(35);
+
+        scene.pass(9);
+
+        assertThat(scene.keys("a")).contains("lane=1").hasSize(501);
+    }
+
+    @Test
     void aLapseThatFailsTwiceIsTriedAgainAlthoughALaterTimerIsNotDue() {
         scene.commit(part(
                 "a",
@@ -152,11 +168,7 @@ class ExpiryTest {
     void aKeyLapsesThoughStagingTakesSeconds() {
         scene.commit(part("a", put("hold", 1, expiry(40, "b", "lane", 1))));
         for (int millis = 50; millis <= 800; millis += 50) {
-            for (int link = 0; link < 25; link++) {
-                if (link / 5 != link % 5) {
-                    scene.world.wires().delay(link / 5, link % 5, Duration.ofMillis(millis));
-                }
-            }
+            delayEveryLink(millis);
             scene.pass(2);
         }
 
@@ -236,6 +248,14 @@ class ExpiryTest {
         assertThat(refusal("ttl { seconds: 1 }" + "on_expiry { key: 'lane' }".repeat(9)))
                 .contains("8 adds");
         assertThat(scene.keys("a")).isEmpty();
+    }
+
+    private void delayEveryLink(int millis) {
+        for (int link = 0; link < 25; link++) {
+            if (link / 5 != link % 5) {
+                scene.world.wires().delay(link / 5, link % 5, Duration.ofMillis(millis));
+            }
+        }
     }
 
     /// By an atomic transaction whose other part does not arrive.

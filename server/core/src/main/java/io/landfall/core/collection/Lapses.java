@@ -33,6 +33,7 @@ final class Lapses {
     private static final long RETRY_MILLIS = 500;
     /// For an add that cannot apply until somebody writes its key.
     private static final long STUCK_RETRY_MILLIS = 30_000;
+    private static final int SHARES_AFTER_A_FAILED_ADD = 16;
     private static final long UNTIMED_MILLIS = 10_000;
     /// No two of these transactions have one name, so nothing compares their content.
     private static final long FINGERPRINT = 1;
@@ -99,6 +100,13 @@ final class Lapses {
         });
     }
 
+    private void lapseInShares(int shares, List<Due> timers, Job job) {
+        int each = Math.ceilDiv(timers.size(), shares);
+        for (int from = 0; from < timers.size(); from += each) {
+            lapse(timers.subList(from, Math.min(from + each, timers.size())), job);
+        }
+    }
+
     /// Only timers with the same obstacles share a batch, so a dead collection or a locked key stops no others.
     private List<LapseBatch> batch(List<Due> timers, List<KeyLock> keys) {
         List<LapseBatch> batches = new ArrayList<>();
@@ -160,15 +168,18 @@ final class Lapses {
                 && (metNewLock || reason == Reason.STALE || reason == Reason.OVERFLOW)
                 && !isRowGone(outcome)) {
             // Halves are less likely to meet the next confirmation or lock, and have smaller sums.
-            lapse(timers.subList(0, timers.size() / 2), job);
-            lapse(timers.subList(timers.size() / 2, timers.size()), job);
+            lapseInShares(2, timers, job);
         } else if (reason.isFailedAdd()) {
             List<Due> stuck = batch.lapsing.stream()
                     .filter(timer -> hasRefusedAdd(timer, outcome))
                     .toList();
             context.mark(Metric.LAPSE_STUCK, stuck.size());
             leave(stuck, STUCK_RETRY_MILLIS, job);
-            lapse(timers.stream().filter(timer -> !stuck.contains(timer)).toList(), job);
+            // A refusal names only one counter, so a single batch would take a round for each.
+            lapseInShares(
+                    SHARES_AFTER_A_FAILED_ADD,
+                    timers.stream().filter(timer -> !stuck.contains(timer)).toList(),
+                    job);
         } else {
             leave(timers, RETRY_MILLIS, job);
         }
