@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import picocli.CommandLine.TypeConversionException;
@@ -25,8 +26,8 @@ import picocli.CommandLine.TypeConversionException;
         description = "Shows the changes or the transactions in a copy that a node has set aside. Needs no cluster.",
         footer = "%nExample: landfall set-aside /var/lib/landfall/set-aside/group-23.1.rows")
 final class SetAsideCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "FILE", description = "A file whose name ends in .rows.")
-    Path file = Path.of("");
+    @Parameters(paramLabel = "FILE", arity = "1..*", description = "The .rows files of one copy, or files of a damaged log.")
+    List<Path> files = new ArrayList<>();
 
     @Option(names = "--json", description = "Prints one JSON object for each.")
     boolean json;
@@ -46,6 +47,9 @@ final class SetAsideCommand implements Callable<Integer> {
             description = "collection or ledger, for the transactions of a file that has only log entries.")
     Kind kind = Kind.UNKNOWN;
 
+    @Option(names = "--group", paramLabel = "G", description = "The group whose transactions to list from a log's files.")
+    int group;
+
     @Spec
     @SuppressWarnings("NullAway.Init")
     CommandSpec command;
@@ -63,13 +67,37 @@ final class SetAsideCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        boolean isLog = files.stream().allMatch(SetAsideOutcomes::isSegment);
+        if (isLog) {
+            require(group > 0 && kind != Kind.UNKNOWN, "a log's files hold every group: add --group, from 1 on, and --kind");
+        } else {
+            require(group == 0, "--group is for a log's files alone, under the names that the node gave them");
+            require(files.stream().map(SetAsideCommand::groupInName).distinct().count() == 1, "the files must be of one group");
+        }
         if (!transactions && kind == Kind.UNKNOWN) {
-            return listChanges();
+            require(files.size() == 1, "a copy's changes are all in its first file: name that, or add --transactions");
+            return listChanges(files.getFirst());
         }
         try (var listing = new Listing<>(json, List.of("TRANSACTION", "OUTCOME", "PART"), SetAsideCommand::rows)) {
-            SetAsideOutcomes.read(file, kind, listing::add);
+            if (isLog) {
+                for (Path empty : SetAsideOutcomes.readSegments(files, group, kind, listing::add)) {
+                    command.commandLine().getErr().println("landfall: " + empty + " has no intact block.");
+                }
+            } else {
+                SetAsideOutcomes.read(files, kind, listing::add);
+            }
         }
         return 0;
+    }
+
+    private static String groupInName(Path file) {
+        return String.valueOf(file.getFileName()).replaceFirst("\\..*", "");
+    }
+
+    private void require(boolean holds, String otherwise) {
+        if (!holds) {
+            throw new ParameterException(command.commandLine(), otherwise);
+        }
     }
 
     private static List<List<String>> rows(Outcome outcome) {
@@ -86,7 +114,7 @@ final class SetAsideCommand implements Callable<Integer> {
         return rows.isEmpty() ? List.of(List.of(outcome.getId(), end, "")) : rows;
     }
 
-    private int listChanges() throws IOException {
+    private int listChanges(Path file) throws IOException {
         try (var listing = new Listing<>(json, ChangesCommand.HEADINGS, ChangesCommand::rows)) {
             SetAsideCopy copy = SetAsideCopy.read(file, listing::add);
             PrintWriter errors = command.commandLine().getErr();

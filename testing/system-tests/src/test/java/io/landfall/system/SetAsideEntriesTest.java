@@ -15,13 +15,19 @@ import io.landfall.replication.member.LogReplay;
 import io.landfall.server.group.StoredRows;
 import io.landfall.storage.RocksStore;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /// The files hold real nodes' entries and no rows, as after a damaged state.
 class SetAsideEntriesTest {
+    private static final int SEGMENT_HEADER_BYTES = 36;
+
     @RegisterExtension
     static final TestCluster cluster = new TestCluster(5);
 
@@ -51,6 +57,26 @@ class SetAsideEntriesTest {
                         .succeeded()
                         .out())
                 .containsPattern("twice +LOST EXISTS");
+        assertThat(landfall("set-aside", ofShard.toString().replace(".1.rows", ".2.rows"), ofShard, "--transactions")
+                        .succeeded()
+                        .out())
+                .containsPattern("twice +LOST EXISTS");
+        assertThat(landfall("set-aside", ofShard, ofOrders, "--transactions").error()).contains("of one group");
+        assertThat(listedFromLogsWithoutHeaders(collection, folder)).containsPattern("order.*\"LANDED\".*2 pallets");
+    }
+
+    private static String listedFromLogsWithoutHeaders(int group, Path folder) throws IOException {
+        List<Object> arguments = new ArrayList<>(List.of("set-aside", "--group", group, "--kind", "collection"));
+        for (int node : cluster.nodes().members()) {
+            try (var segments = Files.newDirectoryStream(cluster.nodes().data(node).resolve("log"), "*.log")) {
+                for (Path segment : segments) {
+                    byte[] content = Files.readAllBytes(segment);
+                    Arrays.fill(content, 0, SEGMENT_HEADER_BYTES, (byte) 0);
+                    arguments.add(Files.write(folder.resolve(segment.getFileName() + "." + node + ".damaged"), content));
+                }
+            }
+        }
+        return landfall(arguments.toArray()).succeeded().out();
     }
 
     /// Returns the file of the longest log's entries. A shard gets a second one, with the rows that those leave.

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /// What a file that a member set aside turned out to hold.
 ///
@@ -41,10 +42,24 @@ public record SetAsideCopy(
 
     /// @param reader is given the file's rows and its log entries
     static <T> T load(Path file, BiFunction<GroupRows.View, byte[], T> reader) throws IOException {
-        Path scratch = Files.createTempDirectory("landfall-set-aside");
-        try (Store store = RocksStore.open(scratch, _ -> {})) {
+        return inScratchStore(store -> {
             byte[] entries = SetAsideFile.load(file, store.startImport(GROUP));
             return store.readNow(GROUP, stored -> reader.apply(StoredRows.view(stored), entries));
+        });
+    }
+
+    static <T> T withoutRows(Function<GroupRows.View, T> reader) throws IOException {
+        return inScratchStore(store -> store.readNow(GROUP, stored -> reader.apply(StoredRows.view(stored))));
+    }
+
+    private interface StoreReader<T> {
+        T read(Store store) throws IOException;
+    }
+
+    private static <T> T inScratchStore(StoreReader<T> reader) throws IOException {
+        Path scratch = Files.createTempDirectory("landfall-set-aside");
+        try (Store store = RocksStore.open(scratch, _ -> {})) {
+ return reader.read(store);
         } finally {
             new FileTree.Local().delete(scratch);
         }

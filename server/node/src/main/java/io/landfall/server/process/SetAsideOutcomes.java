@@ -14,14 +14,18 @@ import io.landfall.core.runtime.GroupRows;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
+import io.landfall.replication.log.DamagedSegment;
 import io.landfall.replication.member.SetAsideEntries;
 import io.landfall.server.calls.OutcomeMapper;
+import io.landfall.storage.SetAsideFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /// What a set-aside copy knows of transactions, beyond a collection's saved changes.
@@ -37,13 +41,42 @@ public final class SetAsideOutcomes {
 
     private SetAsideOutcomes() {}
 
-    /// @param ifNoRows what to take a file for that has only log entries
-    public static void read(Path file, Kind ifNoRows, Consumer<Outcome> visitor) throws IOException {
+    public static boolean isSegment(Path file) {
+        return DamagedSegment.isSegment(file);
+    }
+
+    /// Reads one group's entries in files of a log. Returns those files in which nothing is intact.
+    public static List<Path> readSegments(List<Path> files, int group, Kind kind, Consumer<Outcome> visitor)
+            throws IOException {
+        SetAsideEntries entries = new SetAsideEntries();
+        List<Path> empty = new ArrayList<>();
+        for (Path file : files) {
+            if (!entries.addSegment(file, group)) {
+                empty.add(file);
+            }
+        }
+        try {
+            var _ = SetAsideCopy.withoutRows(rows -> read(rows, entries, kind, visitor));
+        } catch (Decoder.Malformed e) {
+            throw new IOException("group " + group + " is of another kind: check --kind", e);
+        }
+        return empty;
+    }
+
+    /// @param files one copy, of which only the first file may have rows
+    /// @param ifNoRows what to take a copy for that has only log entries
+    public static void read(List<Path> files, Kind ifNoRows, Consumer<Outcome> visitor) throws IOException {
+        Path file = files.getFirst();
+        SetAsideEntries entries = entriesAlone(files.subList(1, files.size()));
         if (String.valueOf(file.getFileName()).startsWith("group-" + Catalog.DIRECTORY + ".")) {
             throw new IOException(file + " is a copy of the directory, which has no transactions");
         }
         try {
-            if (SetAsideCopy.load(file, (rows, entries) -> read(rows, entries, ifNoRows, visitor)) == Kind.UNKNOWN) {
+            Kind kind = SetAsideCopy.load(file, (rows, first) -> {
+ entries.add(first);
+ return read(rows, entries, ifNoRows, visitor);
+});
+if (kind == Kind.UNKNOWN) {
                 throw new IOException(
                         file + " has no rows to tell its kind by: add --kind collection or --kind ledger");
             }
@@ -52,12 +85,24 @@ public final class SetAsideOutcomes {
         }
     }
 
-    private static Kind read(GroupRows.View rows, byte[] entries, Kind ifNoRows, Consumer<Outcome> visitor) {
+    private static SetAsideEntries entriesAlone(List<Path> files) throws IOException {
+        SetAsideEntries entries = new SetAsideEntries();
+        for (Path file : files) {
+            AtomicBoolean hasRows = new AtomicBoolean();
+            entries.add(SetAsideFile.read(file, (_, _, _) -> hasRows.set(true)));
+            if (hasRows.get()) {
+                throw new IOException(file + " has rows, so a copy begins with it: name it first, or alone");
+            }
+        }
+        return entries;
+    }
+
+    private static Kind read(GroupRows.View rows, SetAsideEntries entries, Kind ifNoRows, Consumer<Outcome> visitor) {
         Kind ofRows = SavedChanges.isCollection(rows) ? Kind.COLLECTION : Kind.LEDGER;
         Kind kind = SetAsideCopy.hasRows(rows) ? ofRows : ifNoRows;
         switch (kind) {
-            case COLLECTION -> ofCollection(rows, SetAsideEntries.payloads(entries), visitor);
-            case LEDGER -> ofShard(rows, SetAsideEntries.payloads(entries), visitor);
+            case COLLECTION -> ofCollection(rows, entries.payloads(), visitor);
+            case LEDGER -> ofShard(rows, entries.payloads(), visitor);
             case UNKNOWN -> {}
         }
         return kind;

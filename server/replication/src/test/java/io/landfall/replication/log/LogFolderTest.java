@@ -97,9 +97,8 @@ class LogFolderTest {
         assertThat(LogFolder.find(folder)).isEqualTo(folder);
     }
 
-    /// See "Nothing can read a log's segments beyond their damage" among the known issues.
     @Test
-    void knownIssueASoundSegmentAfterADamagedOneIsNotRead() throws IOException {
+    void aSoundSegmentAfterADamagedOneCanBeReadByItself() throws IOException {
         byte[] noise = Files.readAllBytes(segment(1));
         new Random(1).nextBytes(noise);
         Files.write(segment(1), noise);
@@ -109,7 +108,9 @@ class LogFolderTest {
                 .isEqualTo(DAMAGED);
 
         assertThat(replayed).startsWith(1);
-        assertThatThrownBy(() -> assertThat(replayed).contains(3)).isInstanceOf(AssertionError.class);
+        assertThat(DamagedSegment.read(segment(1), (_, block) -> replayed.add(block.readInt()))).isZero();
+        var _ = DamagedSegment.read(segment(2), (_, block) -> replayed.add(block.readInt()));
+        assertThat(replayed).contains(3);
     }
 
     private Path segment(int number) throws IOException {
