@@ -33,7 +33,8 @@ The subjects of all later commits to the server, the common code and gRPC were r
 | `66cb982995`, `9a81241ad0`: wrong routes from the cache | No route has a predicate. The other turns a refused `OPTIONS` into a 500 |
 | `e018bdfe91`, and the advisories on SAML, xDS, CORS and listings | Not used |
 
-1.43.0 could be had, and was not tried. It replaces the HTTP/1 codec (`550ed08107`) and moves gRPC's decoding to other threads (`0b498f241a`), and the API's accounts of memory rest on both. No fix above touches stored data, so that risk was not taken.
+An upgrade to 1.43.0, with gRPC 1.85.1 and protobuf 3.25.9, did not build. Maven Central gave its `armeria-grpc`, but not its `armeria-bom`, `armeria-grpc-protocol` or `armeria-protobuf`.
+Whoever tries again should know that it replaces the HTTP/1 codec (`550ed08107`) and moves gRPC's decoding to other threads (`0b498f241a`), and the API's accounts of memory rest on both. No fix above touches stored data.
 
 ## grpc-java 1.78.0
 
