@@ -13,5 +13,5 @@ The bound did not cover `landfall dev`, nor a log from an earlier build or a lar
 
 - **Fix:** `dev` applies and saves its log in pieces as it reads. A node cannot, since only later records show what is committed. So once its replay takes half of the heap, it keeps only the places of committed entries, and `LongReplay` reads those again in pieces.
 - **Cost:** such a start reads the log once more for each group. While its flush hangs, the log of `dev` grows until the disk is full.
-- **Limits:** the places take 16 bytes an entry, and uncommitted entries stay on the heap. If those alone are too much, the node stops in words. If such a member's state is lost too, its copy in `set-aside/` lacks the entries that were not kept.
+- **Limits:** the places take 16 bytes an entry, and uncommitted entries stay on the heap. If those alone are too much, the node stops in words. A member whose state is lost too was [mended later](long-log-set-aside-in-part.md).
 - **Tests:** `HungFlushTest.logsThatAreFarLongerThanTheHeapAreReplayedInPieces` and `SoloGroupsTest.aLongLogIsAppliedAsItIsRead`.

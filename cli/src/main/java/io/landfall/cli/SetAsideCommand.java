@@ -26,7 +26,10 @@ import picocli.CommandLine.TypeConversionException;
         description = "Shows the changes or the transactions in a copy that a node has set aside. Needs no cluster.",
         footer = "%nExample: landfall set-aside /var/lib/landfall/set-aside/group-23.1.rows")
 final class SetAsideCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "FILE", arity = "1..*", description = "The .rows files of one copy, or files of a damaged log.")
+    @Parameters(
+            paramLabel = "FILE",
+            arity = "1..*",
+            description = "The .rows files of one copy, or files of a damaged log.")
     List<Path> files = new ArrayList<>();
 
     @Option(names = "--json", description = "Prints one JSON object for each.")
@@ -47,7 +50,10 @@ final class SetAsideCommand implements Callable<Integer> {
             description = "collection or ledger, for the transactions of a file that has only log entries.")
     Kind kind = Kind.UNKNOWN;
 
-    @Option(names = "--group", paramLabel = "G", description = "The group whose transactions to list from a log's files.")
+    @Option(
+            names = "--group",
+            paramLabel = "G",
+            description = "The group whose transactions to list from a log's files.")
     int group;
 
     @Spec
@@ -69,10 +75,14 @@ final class SetAsideCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         boolean isLog = files.stream().allMatch(SetAsideOutcomes::isSegment);
         if (isLog) {
-            require(group > 0 && kind != Kind.UNKNOWN, "a log's files hold every group: add --group, from 1 on, and --kind");
+            require(
+                    group > 0 && kind != Kind.UNKNOWN,
+                    "a log's files hold every group: add --group, from 1 on, and --kind");
         } else {
             require(group == 0, "--group is for a log's files alone, under the names that the node gave them");
-            require(files.stream().map(SetAsideCommand::groupInName).distinct().count() == 1, "the files must be of one group");
+            require(
+                    files.stream().map(SetAsideCommand::groupInName).distinct().count() == 1,
+                    "the files must be of one group");
         }
         if (!transactions && kind == Kind.UNKNOWN) {
             require(files.size() == 1, "a copy's changes are all in its first file: name that, or add --transactions");

@@ -61,18 +61,21 @@ class SetAsideEntriesTest {
                         .succeeded()
                         .out())
                 .containsPattern("twice +LOST EXISTS");
-        assertThat(landfall("set-aside", ofShard, ofOrders, "--transactions").error()).contains("of one group");
+        assertThat(landfall("set-aside", ofShard, ofOrders, "--transactions").error())
+                .contains("of one group");
         assertThat(listedFromLogsWithoutHeaders(collection, folder)).containsPattern("order.*\"LANDED\".*2 pallets");
     }
 
     private static String listedFromLogsWithoutHeaders(int group, Path folder) throws IOException {
         List<Object> arguments = new ArrayList<>(List.of("set-aside", "--group", group, "--kind", "collection"));
         for (int node : cluster.nodes().members()) {
-            try (var segments = Files.newDirectoryStream(cluster.nodes().data(node).resolve("log"), "*.log")) {
+            try (var segments =
+                    Files.newDirectoryStream(cluster.nodes().data(node).resolve("log"), "*.log")) {
                 for (Path segment : segments) {
                     byte[] content = Files.readAllBytes(segment);
                     Arrays.fill(content, 0, SEGMENT_HEADER_BYTES, (byte) 0);
-                    arguments.add(Files.write(folder.resolve(segment.getFileName() + "." + node + ".damaged"), content));
+                    arguments.add(
+                            Files.write(folder.resolve(segment.getFileName() + "." + node + ".damaged"), content));
                 }
             }
         }

@@ -41,7 +41,7 @@ final class FoundingEvidence {
                     .foundedBy(FoundingRule.CELLS_FIRST)
                     .forNode(stored.node());
         }
-        LogReplay log = new LogReplay();
+        LogReplay log = new LogReplay(Runtime.getRuntime().maxMemory() / 2);
         var _ = FileSharedLog.inspect(folder.log(), log);
         List<ClusterIdentity> fitting = candidates.stream()
                 .filter(candidate -> fits(candidate.firstCatalog(), log))

@@ -59,7 +59,7 @@ public record SetAsideCopy(
     private static <T> T inScratchStore(StoreReader<T> reader) throws IOException {
         Path scratch = Files.createTempDirectory("landfall-set-aside");
         try (Store store = RocksStore.open(scratch, _ -> {})) {
- return reader.read(store);
+            return reader.read(store);
         } finally {
             new FileTree.Local().delete(scratch);
         }

@@ -73,10 +73,10 @@ public final class SetAsideOutcomes {
         }
         try {
             Kind kind = SetAsideCopy.load(file, (rows, first) -> {
- entries.add(first);
- return read(rows, entries, ifNoRows, visitor);
-});
-if (kind == Kind.UNKNOWN) {
+                entries.add(first);
+                return read(rows, entries, ifNoRows, visitor);
+            });
+            if (kind == Kind.UNKNOWN) {
                 throw new IOException(
                         file + " has no rows to tell its kind by: add --kind collection or --kind ledger");
             }

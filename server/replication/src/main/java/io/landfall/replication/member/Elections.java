@@ -264,7 +264,8 @@ final class Elections {
     /// A candidate that needs the vote of a member which takes no entries could commit nothing, and would keep the
     /// group from one that can.
     private boolean takesEntries() {
-        return !worker.isStalled() || !member.machine().isBacklogged();
+        return !worker.isStalled()
+                || !(member.machine().isBacklogged() || worker.writer().awaitsACheckpoint());
     }
 
     private boolean clearsFloor(LogEnd candidate) {

@@ -4,17 +4,20 @@ import io.landfall.replication.log.SharedLog;
 import io.landfall.replication.loop.Halt;
 import io.microraft.model.log.LogEntry;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /// Reads the shared log at start, and sorts its records by group.
 public final class LogReplay implements SharedLog.BlockReader {
-    private static final int HEAP_PER_ENTRY = 64;
+    static final int HEAP_PER_ENTRY = 64;
     private static final int HEAP_PER_INDEXED_ENTRY = 16;
     private static final int WEIGHINGS_PER_LIMIT = 8;
 
@@ -56,11 +59,16 @@ public final class LogReplay implements SharedLog.BlockReader {
             return base != null && anchored && index.covers(base.index());
         }
 
+        private long checkpointPosition() {
+            return Math.min(basePosition, index.positionAfter(baseIndex()));
+        }
+
+        private long baseIndex() {
+            return base == null ? 0 : base.index();
+        }
+
         private long heapBytes() {
-            return HEAP_PER_INDEXED_ENTRY * (index.last() - index.origin())
-                    + entries.stream()
-                            .mapToLong(entry -> HEAP_PER_ENTRY + ValueCodec.payload(entry).length)
-                            .sum();
+            return HEAP_PER_INDEXED_ENTRY * (index.last() - index.origin()) + LogReplay.heapBytes(entries);
         }
 
         /// The last one stays, and shows where those end that must be read again.
@@ -155,6 +163,12 @@ public final class LogReplay implements SharedLog.BlockReader {
         }
     }
 
+    static long heapBytes(Collection<LogEntry> entries) {
+        return entries.stream()
+                .mapToLong(entry -> HEAP_PER_ENTRY + ValueCodec.payload(entry).length)
+                .sum();
+    }
+
     private boolean isTooHeavy() {
         return groups.values().stream().mapToLong(Found::heapBytes).sum() > mostHeapBytes;
     }
@@ -164,11 +178,11 @@ public final class LogReplay implements SharedLog.BlockReader {
         return groups.values().stream().anyMatch(found -> !found.entries.isEmpty() && !found.isWhole());
     }
 
-    /// Where the last complete checkpoint was written, roughly.
+    /// Where the last complete checkpoint began, roughly. It may have written its bases long after that.
     public long checkpointPosition() {
         return groups.values().stream()
                 .filter(Found::isWhole)
-                .mapToLong(found -> found.basePosition)
+                .mapToLong(Found::checkpointPosition)
                 .min()
                 .orElse(0);
     }
@@ -177,7 +191,20 @@ public final class LogReplay implements SharedLog.BlockReader {
         void visit(long index, int term, byte[] payload);
     }
 
-    /// Visits the group's entries after its base, committed or not.
+    /// Visits the group's entries after its base, committed or not. Those that were left out are read again.
+    public void forEachEntry(int group, LongFunction<byte[]> blockAt, EntryVisitor visitor) {
+        Found found = groups.getOrDefault(group, new Found());
+        long firstHeld = found.entries.isEmpty() ? 0 : found.entries.getFirst().getIndex();
+        for (long index = Math.max(found.index.origin(), found.baseIndex()) + 1; index < firstHeld; index++) {
+            LogIndex.Location at = found.index.locate(index);
+            ByteBuf bytes = Unpooled.wrappedBuffer(blockAt.apply(at.block()), at.offset(), at.size());
+            LogEntry entry = ValueCodec.readEntry(bytes, index);
+            visitor.visit(index, entry.getTerm(), ValueCodec.payload(entry));
+        }
+        forEachEntry(group, visitor);
+    }
+
+    /// The same, for a replay that has left none out.
     public void forEachEntry(int group, EntryVisitor visitor) {
         groups.getOrDefault(group, new Found())
                 .entries

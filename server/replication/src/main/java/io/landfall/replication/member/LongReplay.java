@@ -1,68 +1,99 @@
 package io.landfall.replication.member;
 
+import io.landfall.replication.loop.Halt;
 import io.microraft.model.log.LogEntry;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
-/// Reads again the committed entries for which a [LogReplay] had no room, and has their members apply them.
+/// Reads again the committed entries for which the heap had no room at the start.
 ///
-/// A loop's members take turns, and save after each piece, so the heap holds one piece however long the log is.
+/// A loop's members take turns, and finish with each piece before the next is read. So the heap holds one piece however
+/// long the log is. A member must keep its log as it is until its turn has ended.
 final class LongReplay {
-    private static final int PIECE_BYTES = 1 << 20;
+    private static final int APPLIED_PIECE_BYTES = 1 << 20;
 
-    private record Task(RaftMember member, long through, Consumer<LogEntry> apply, Runnable done) {}
+    /// @param use is given each piece, and what to run when it has finished with it
+    private record Task(
+            RaftMember member,
+            long after,
+            long through,
+            long pieceBytes,
+            BiConsumer<List<LogEntry>, Runnable> use,
+            Runnable done) {}
 
     private final Queue<Task> tasks = new ArrayDeque<>();
 
     /// Calls back once the member's state has reached that index.
     void bringUpTo(RaftMember member, long through, Consumer<LogEntry> apply, Runnable done) {
-        tasks.add(new Task(member, through, apply, done));
+        BiConsumer<List<LogEntry>, Runnable> use = (piece, next) -> {
+            piece.forEach(apply);
+            member.machine().save(next);
+        };
+        read(member, member.machine().appliedIndex(), through, APPLIED_PIECE_BYTES, use, done);
+    }
+
+    /// There must be at least one entry to read.
+    void read(
+            RaftMember member,
+            long after,
+            long through,
+            long pieceBytes,
+            BiConsumer<List<LogEntry>, Runnable> use,
+            Runnable done) {
+        tasks.add(new Task(member, after, through, pieceBytes, use, done));
         if (tasks.size() == 1) {
-            applyPiece(tasks.element());
+            goOn(tasks.element(), after);
         }
     }
 
-    private void applyPiece(Task task) {
-        List<CompletableFuture<LogEntry>> piece = readPiece(task.member, task.through);
-        task.member.worker().await(CompletableFuture.allOf(piece.toArray(CompletableFuture<?>[]::new)), _ -> {
-            piece.forEach(entry -> task.apply.accept(entry.join()));
-            task.member.machine().save(() -> goOn(task));
-        });
-    }
-
-    private void goOn(Task task) {
-        boolean isDone = task.member.machine().appliedIndex() >= task.through;
-        if (isDone) {
+    private void goOn(Task task, long after) {
+        if (after >= task.through) {
             tasks.remove();
-        }
-        if (!tasks.isEmpty()) {
-            applyPiece(tasks.element());
-        }
-        if (isDone) {
+            if (!tasks.isEmpty()) {
+                goOn(tasks.element(), tasks.element().after);
+            }
             task.done.run();
+            return;
         }
+        List<CompletableFuture<LogEntry>> piece = readPiece(task, after);
+        long last = after + piece.size();
+        var _ = CompletableFuture.allOf(piece.toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, error) -> task.member.worker().loop().execute(() -> {
+                    if (error != null) {
+                        throw unreadable(Objects.requireNonNullElse(error.getCause(), error));
+                    }
+                    task.use.accept(piece.stream().map(CompletableFuture::join).toList(), () -> goOn(task, last));
+                }));
     }
 
-    private static List<CompletableFuture<LogEntry>> readPiece(RaftMember member, long through) {
+    /// The next start reads the whole log, and so tells a passing error from damage.
+    private static Error unreadable(Throwable cause) {
+        return Halt.because(
+                "cannot read its log (" + cause.getMessage() + "). Check the disk, then start the node again", cause);
+    }
+
+    private static List<CompletableFuture<LogEntry>> readPiece(Task task, long after) {
         List<CompletableFuture<LogEntry>> piece = new ArrayList<>();
         CompletableFuture<byte[]> block = null;
         long position = LogBlock.NOT_YET;
         long bytes = 0;
-        for (long next = member.machine().appliedIndex() + 1; next <= through && bytes < PIECE_BYTES; next++) {
+        for (long next = after + 1; next <= task.through && bytes <= task.pieceBytes; next++) {
             long index = next;
-            LogIndex.Location at = member.log().index().locate(index);
+            LogIndex.Location at = task.member.log().index().locate(index);
             if (block == null || at.block() != position) {
                 position = at.block();
-                block = member.worker().sharedLog().read(position);
+                block = task.member.worker().sharedLog().read(position);
             }
             piece.add(block.thenApply(
                     read -> ValueCodec.readEntry(Unpooled.wrappedBuffer(read, at.offset(), at.size()), index)));
-            bytes += at.size();
+            bytes += LogReplay.HEAP_PER_ENTRY + at.size();
         }
         return piece;
     }

@@ -9,9 +9,6 @@ import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.TriggerLeaderElectionRequest;
 import io.microraft.model.message.VoteRequest;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -57,8 +54,8 @@ final class RaftMember {
     private final SalvageRetries salvage;
     /// The commit index at each of the host's last few marks, oldest first.
     private final Deque<Long> heapMarks = new ArrayDeque<>();
-    /// The uncommitted entries, while there is no consensus to hold them. All after the base, while it awaits its
-    /// state.
+    /// The uncommitted entries, while there is no consensus to hold them. While it awaits its state, as many after
+    /// the base as [UnappliedEntries] allows.
     private List<LogEntry> uncommitted = List.of();
 
     private @Nullable MicroRaftAdapter consensus;
@@ -95,7 +92,7 @@ final class RaftMember {
         machine.open();
         if (machine.appliedIndex() < log.base().index()) {
             // The state is older than the log says: it was damaged, or they were not copied at the same moment.
-            uncommitted = List.copyOf(replayed);
+            uncommitted = worker.unapplied().hold(replayed, log);
             awaitsItsState = worker.store().canSalvage();
             if (!awaitsItsState) {
                 worker.count(RaftEvent.LOGS_DISCARDED);
@@ -470,7 +467,7 @@ final class RaftMember {
                 group,
                 before);
         recovery.noteCopyKept();
-        machine.save(() -> worker.await(worker.store().setAside(group, encode(tail)), _ -> kept.run()));
+        machine.save(() -> worker.unapplied().setAside(this, tail, kept));
     }
 
     /// Drops the log and the state, and keeps only the hard state. If the member is placed again, it is
@@ -495,13 +492,12 @@ final class RaftMember {
         LOG.warn("This node's copy of group {} is going to set-aside/, and its peers will restore the group.", group);
         suspend();
         replacingState = true;
-        byte[] entries = encode(uncommitted);
-        machine.save(() -> worker.await(
-                worker.store().setAside(group, entries),
-                _ -> empty(log.hardState().afterLoss().withFloor(floor), () -> {
-                    machine.open();
-                    done.run();
-                })));
+        List<LogEntry> tail = uncommitted;
+        Runnable kept = () -> empty(log.hardState().afterLoss().withFloor(floor), () -> {
+            machine.open();
+            done.run();
+        });
+        machine.save(() -> worker.unapplied().setAside(this, tail, kept));
     }
 
     private void empty(HardState next, Runnable emptied) {
@@ -514,15 +510,6 @@ final class RaftMember {
             replacingState = false;
             emptied.run();
         }));
-    }
-
-    private static byte[] encode(Collection<LogEntry> entries) {
-        ByteBuf out = Unpooled.buffer();
-        for (LogEntry entry : entries) {
-            ValueCodec.writeLong(out, entry.getIndex());
-            ValueCodec.writeEntry(out, entry);
-        }
-        return ByteBufUtil.getBytes(out);
     }
 
     /// Notes how far the log is committed, and drops from the heap what was committed `kept` marks ago.
@@ -544,10 +531,27 @@ final class RaftMember {
     /// Writes the uncommitted entries again. They then count as durable only once that write is, so a leader that was
     /// waiting for an earlier write of them must wait for this one too.
     void rewriteUncommitted() {
+        if (UnappliedEntries.areLeftOut(this, uncommitted)) {
+            rewriteFromTheLog();
+            return;
+        }
         log.append(uncommitted(), log.committed());
         if (leader() instanceof RaftLeader leader) {
             leader.countOwnLogWhenDurable();
         }
+    }
+
+    private void rewriteFromTheLog() {
+        if (!replacingState && worker.unapplied().areOnePiece(this, uncommitted)) {
+            recovery.endProbe();
+            replacingState = true;
+            worker.unapplied().readBack(this, uncommitted, this::writeAgain, () -> replacingState = false);
+        }
+    }
+
+    private void writeAgain(List<LogEntry> entries, Runnable durable) {
+        log.append(entries, log.committed());
+        log.whenDurable(durable);
     }
 
     /// The position from which other members need the shared log to be kept.

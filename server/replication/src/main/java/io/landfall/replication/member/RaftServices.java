@@ -21,4 +21,5 @@ public record RaftServices(
         DiskMonitor disk,
         HealthMonitor health,
         GroupChangeLog changes,
+        UnappliedEntries unapplied,
         RaftCounters counters) {}

@@ -532,6 +532,10 @@ public final class RaftWorker {
         return random;
     }
 
+    UnappliedEntries unapplied() {
+        return services.unapplied();
+    }
+
     LongReplay longReplay() {
         return longReplay;
     }

@@ -3,10 +3,12 @@ package io.landfall.replication.member;
 import io.landfall.replication.log.DamagedSegment;
 import io.microraft.model.log.LogEntry;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +22,15 @@ public final class SetAsideEntries {
             .thenComparing(ValueCodec::payload, Arrays::compare);
 
     private final Set<LogEntry> entries = new TreeSet<>(AS_PROPOSED);
+
+    static byte[] encode(Collection<LogEntry> entries) {
+        ByteBuf out = Unpooled.buffer();
+        for (LogEntry entry : entries) {
+            ValueCodec.writeLong(out, entry.getIndex());
+            ValueCodec.writeEntry(out, entry);
+        }
+        return ByteBufUtil.getBytes(out);
+    }
 
     /// Adds those that a [RaftMember] has set aside.
     public void add(byte[] encoded) {

@@ -22,7 +22,8 @@ class DamagedSegmentTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 58})
-    void exactlyTheUntouchedBlocksAreReadWhereverTheDamageIs(int damagedBytes, @TempDir Path folder) throws IOException {
+    void exactlyTheUntouchedBlocksAreReadWhereverTheDamageIs(int damagedBytes, @TempDir Path folder)
+            throws IOException {
         byte[] sound = write(folder);
         for (int start = 0; start + damagedBytes <= sound.length; start++) {
             int from = start;
@@ -30,7 +31,8 @@ class DamagedSegmentTest {
             IntStream.range(from, from + damagedBytes).forEach(at -> damaged[at] = (byte) ~sound[at]);
             List<Integer> read = new ArrayList<>();
 
-            var _ = DamagedSegment.read(Files.write(folder.resolve(NAME), damaged), (_, block) -> read.add(block.readInt()));
+            var _ = DamagedSegment.read(
+                    Files.write(folder.resolve(NAME), damaged), (_, block) -> read.add(block.readInt()));
 
             assertThat(read)
                     .as("with damage from byte %d", from)

@@ -108,7 +108,8 @@ class LogFolderTest {
                 .isEqualTo(DAMAGED);
 
         assertThat(replayed).startsWith(1);
-        assertThat(DamagedSegment.read(segment(1), (_, block) -> replayed.add(block.readInt()))).isZero();
+        assertThat(DamagedSegment.read(segment(1), (_, block) -> replayed.add(block.readInt())))
+                .isZero();
         var _ = DamagedSegment.read(segment(2), (_, block) -> replayed.add(block.readInt()));
         assertThat(replayed).contains(3);
     }
