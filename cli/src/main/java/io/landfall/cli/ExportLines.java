@@ -45,6 +45,7 @@ final class ExportLines {
         @JsonSubTypes.Type(name = "log", value = UnderWay.Log.class),
         @JsonSubTypes.Type(name = "restore", value = UnderWay.Restore.class),
         @JsonSubTypes.Type(name = "staged", value = UnderWay.Staged.class),
+        @JsonSubTypes.Type(name = "counter", value = UnderWay.Counter.class),
         @JsonSubTypes.Type(name = "standing", value = UnderWay.Standing.class),
         @JsonSubTypes.Type(name = "forgotten", value = UnderWay.Forgotten.class),
         @JsonSubTypes.Type(name = "binding", value = UnderWay.Binding.class),

@@ -7,7 +7,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "status", description = "Asks every node how it is. Exits with 1 unless every group serves.")
+@Command(name = "status", description = "Asks every node how it is. Exits with 1 unless applications are served.")
 final class StatusCommand implements Callable<Integer> {
     @Mixin
     ClusterOption cluster = new ClusterOption();
@@ -20,7 +20,7 @@ final class StatusCommand implements Callable<Integer> {
         try (Admins admins = new Admins()) {
             Health health = Health.pastHandovers(() -> Health.ask(admins, cluster.addresses()));
             new StatusReport(health).print(json);
-            return health.isServing() ? 0 : 1;
+            return health.servesApplications() ? 0 : 1;
         }
     }
 }

@@ -3,17 +3,26 @@ package io.landfall.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.landfall.api.BackupCatalog;
 import io.landfall.api.Entry;
 import io.landfall.client.Draft;
+import io.landfall.core.ledger.BeginRecord;
+import io.landfall.core.ledger.LedgerRecords;
 import io.landfall.core.model.Action;
+import io.landfall.core.model.CallOrigin;
 import io.landfall.core.model.Part;
 import io.landfall.core.model.PartState;
 import io.landfall.core.model.Reason;
 import io.landfall.core.model.Ticket;
+import io.landfall.core.model.TransactionHeader;
+import io.landfall.core.model.TransactionId;
+import io.landfall.core.model.TransactionOutcome;
 import io.landfall.core.model.Value;
 import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
 import io.landfall.server.process.ExportedKey;
+import io.landfall.server.process.ImportedGroups;
 import io.landfall.server.process.StagedVerdicts.Verdict;
 import io.landfall.server.process.UnderWay;
 import io.landfall.server.process.UnderWay.Begun;
@@ -31,6 +40,8 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /// A transfer of 3 from `a` to `b` was under way. Each has the key `k` at 10, at revision 5.
 @SuppressWarnings("NullAway.Init")
@@ -179,9 +190,81 @@ class ExportSetTest {
         assertLoads(List.of("k=1", "k=10"), Verdict.LEFT_OUT, Verdict.LANDS);
     }
 
+    @ParameterizedTest
+    @CsvSource({"4, k=4, LANDS", "5, k=7, LEFT_OUT"})
+    void revokedAddsOfCommitsLandAsFarAsTheirBoundsAllow(long min, String key, Verdict second) throws IOException {
+        Ticket other = new Ticket(1, 1, 41);
+        var debit = new Part.Touch(Bytes.of("k"), Part.UNCHECKED, new Action.Add(-3, min, Long.MAX_VALUE));
+        copy(B, 1, new Receipt(TICKET, true), new Receipt(other, true));
+        copy(
+                A,
+                1,
+                new Staged(TICKET, "transfer", false, true, DEBIT.part()),
+                new Staged(other, "other", false, true, DEBIT.part()),
+                touches(TICKET, debit),
+                touches(other, debit),
+                new UnderWay.Counter("k", 10));
+
+        assertLoads(List.of(key, "k=10"), Verdict.LANDS, second);
+    }
+
+    /// The transfer has landed in `a`, and only checks `k` in `b`.
+    @ParameterizedTest
+    @CsvSource({"k, PARTIAL", "z, COMMITTED"})
+    void aRevokedCheckIsOvertakenByARivalForItsKey(String rivalsKey, TransactionOutcome.Kind kind) throws IOException {
+        Ticket other = new Ticket(1, 1, 41);
+        var id = TransactionId.parse(Bytes.of("transfer"));
+        var begin = new BeginRecord(new TransactionHeader(id, 1, 1, 1), List.of(A, B), CallOrigin.NONE, 1);
+        ledger(
+                new UnderWay.Directory(
+                        1, BackupCatalog.newBuilder().setLedgerShards(1).build()),
+                SHARD,
+                BEGUN,
+                UnderWay.Binding.of(TICKET, begin));
+        copy(
+                A,
+                1,
+                new Receipt(TICKET, true),
+                UnderWay.Standing.of(TICKET, new PartState.Committed(5)),
+                new Receipt(other, true));
+        copy(
+                B,
+                1,
+                staged(other, "rival", true, new Draft().put("b", rivalsKey, 1)),
+                writes(other, rivalsKey),
+                new Staged(
+                        TICKET,
+                        "transfer",
+                        false,
+                        true,
+                        CREDIT.part().toBuilder().clearActions().build()),
+                touches(TICKET, new Part.Touch(Bytes.of("k"), 5, Action.none())));
+        doubts.usual = Verdict.LANDS;
+        doubts.allowsMissing = true;
+        ExportSet exports = new ExportSet(paths, doubts::choice);
+        Map<String, TransactionOutcome.Kind> kinds = new TreeMap<>();
+
+        try (ImportedGroups groups = new ImportedGroups(1)) {
+            var _ = new ExportedCluster(exports, new ExportedCatalog(exports), groups, doubts);
+            groups.readLedger((row, _) -> {
+                if (new Decoder(row).bytes().equals(id.bytes())) {
+                    LedgerRecords.forEachLanded(
+                            new Decoder(row),
+                            landed -> kinds.put(
+                                    landed.id().toString(), landed.outcome().kind()));
+                }
+            });
+        }
+
+        assertThat(kinds).containsEntry("transfer", kind);
+    }
+
     private static UnderWay writes(Ticket ticket, String key) {
+        return touches(ticket, new Part.Touch(Bytes.of(key), 5, new Action.Put(new Value.Int(1))));
+    }
+
+    private static UnderWay touches(Ticket ticket, Part.Touch touch) {
         Encoder body = new Encoder();
-        var touch = new Part.Touch(Bytes.of(key), 5, new Action.Put(new Value.Int(1)));
         new Part(Part.UNCHECKED, List.of(touch)).write(body);
         return UnderWay.Standing.of(ticket, new PartState.Dropped(Reason.UNDONE, Bytes.EMPTY, body.toArray()));
     }

@@ -84,6 +84,16 @@ class SickNodeStatusTest {
         assertThat(new StatusReport(new Health(answers)).text()).contains("Not serving: 1 of 1 groups");
     }
 
+    @Test
+    void aClusterIsNotCalledServingWhileItsNewestCatalogHasAnUnfinishedRestore() {
+        StatusReport report = ifNodeOne(status -> status.setCatalogVersion(1).setBeingRestored(true));
+
+        assertThat(report.text())
+                .contains("a restore or an import is unfinished")
+                .doesNotContain("Serving.");
+        assertThat(report.json()).contains("\"serving\":false,\"being_restored\":true");
+    }
+
     private static StatusReport ifNodeOne(Consumer<NodeStatus.Builder> says) {
         return new StatusReport(new Health(answersIfNodeOne(says)));
     }

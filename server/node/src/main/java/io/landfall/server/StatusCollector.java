@@ -108,6 +108,7 @@ final class StatusCollector {
                 .setFounding(ClusterIdentity.of(identity).peerName())
                 .setSelf(NodeInfo.newBuilder().setId(identity.node()))
                 .setCatalogVersion(known.version())
+                .setBeingRestored(known.isBeingRestored())
                 .setRetention(RetentionUpdater.describe(known.retention()))
                 .addAllPreferredZones(known.preferredZones())
                 .setLedgerShards(known.ledgerShards())

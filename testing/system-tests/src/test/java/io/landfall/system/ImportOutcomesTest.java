@@ -217,6 +217,9 @@ class ImportOutcomesTest {
         List<Outcome> outcomes = new ArrayList<>();
         for (Transaction sent : landed) {
             outcomes.add(client.submit(sent));
+            assertThat(outcomes.getLast().replay())
+                    .as("%s is a replay", sent.getId())
+                    .isTrue();
             assertThat(outcomes.getLast().parts().stream()
                             .filter(part -> part.getState() == LANDED)
                             .map(PartOutcome::getCollection))

@@ -2,7 +2,9 @@ package io.landfall.core.collection;
 
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToGateway;
+import io.landfall.core.model.Action;
 import io.landfall.core.model.KeyState;
+import io.landfall.core.model.Part;
 import io.landfall.core.model.PartState;
 import io.landfall.core.model.Reason;
 import io.landfall.core.model.Ticket;
@@ -85,6 +87,21 @@ public final class OfflineCollection extends OfflineReplica<CollectionReplica> {
                         open.getValue().body(),
                         open.getValue().revoked()))
                 .toList();
+    }
+
+    /// The values of the keys that its revoked parts add to.
+    public SortedMap<Bytes, Long> countersOfRevokedParts(GroupRows.View rows) {
+        SortedMap<Bytes, Long> values = new TreeMap<>();
+        openParts().stream()
+                .filter(Open::revoked)
+                .flatMap(open -> Part.decode(open.body).touches().stream())
+                .filter(touch -> touch.action() instanceof Action.Add)
+                .map(Part.Touch::key)
+                .forEach(key -> values.put(
+                        key,
+                        Escrow.number(KeyRows.state(key, rows.get(GroupRows.Table.KEYS, key.array()))
+                                .value())));
+        return values;
     }
 
     /// Gives pages of a revision and the ID that wrote it, for each that the changes or the keys still know. An empty

@@ -29,6 +29,8 @@ final class ImportedOutcomes {
     private static final PartState MISSING = new PartState.Dropped(Reason.UNDONE, Bytes.EMPTY, new byte[0]);
     /// It only checked, or its revision has been pruned.
     private static final PartState LANDED_UNLISTED = new PartState.Committed(0);
+    /// Its call and its content are unknown, but it ran in the old cluster. So later calls get it as a replay.
+    private static final AttemptStamp FORGOTTEN_CALL = new AttemptStamp(0, 0x9E37_79B9);
 
     private final ImportedLedger copies;
     private final ImportedRows rows;
@@ -282,7 +284,7 @@ final class ImportedOutcomes {
     }
 
     private static TransactionOutcome landed(Kind kind, List<Share> parts) {
-        return new TransactionOutcome(kind, Reason.NONE, 0, parts, AttemptStamp.NONE);
+        return new TransactionOutcome(kind, Reason.NONE, 0, parts, FORGOTTEN_CALL);
     }
 
     private static TransactionOutcome loss(Reason reason, List<Integer> collections) {

@@ -232,6 +232,9 @@ class ImportedLedgerTest implements ImportedLedger.Gaps {
             return;
         }
         judgeParts(step, outcome, writes);
+        if (!inLedger.contains(id)) {
+            assertThat(outcome.stamp().isReplayFor(71)).as("%s is a replay", id).isTrue();
+        }
         assertThat(name.landedAttempt).isEqualTo(outcome.landed() && id.attempt() > 1 ? id.attempt() : 0);
         if (!reported.contains(id) && outcome.reason() != Reason.INTERRUPTED) {
             assertThat(outcome.kind()).isEqualTo(step.outcome.kind());

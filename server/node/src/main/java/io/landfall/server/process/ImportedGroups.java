@@ -9,6 +9,7 @@ import io.landfall.core.collection.CollectionRecords;
 import io.landfall.core.ledger.ImportedLedger;
 import io.landfall.core.ledger.ImportedLedger.Remains;
 import io.landfall.core.model.KeyState;
+import io.landfall.core.model.Ticket;
 import io.landfall.core.model.Timer;
 import io.landfall.core.model.TransactionId;
 import io.landfall.core.model.TransactionOutcome;
@@ -146,12 +147,14 @@ public final class ImportedGroups implements AutoCloseable {
         revisions.put(group, revision);
     }
 
-    /// A part that only checks goes with the rest of its transaction.
+    /// A part that only checks goes with the rest of its transaction, unless a rival overtakes it.
     public void landChecks(List<UnderWay> copy, long reached, StagedVerdicts judge) {
         int group = StagedVerdicts.groupOf(copy);
+        Set<Ticket> overtaken = judge.overtaken(copy, reached);
         for (UnderWay fact : copy) {
             if (fact instanceof Staged part
                     && part.part().getActionsCount() == 0
+                    && !overtaken.contains(part.ticket())
                     && (!ledger.landedParts(part.parsedId()).isEmpty()
                             || judge.of(part, group, reached) == StagedVerdicts.Verdict.LANDS)) {
                 ledger.addLanding(part.parsedId(), group, 0);

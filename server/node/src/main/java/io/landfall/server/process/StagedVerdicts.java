@@ -1,9 +1,11 @@
 package io.landfall.server.process;
 
+import io.landfall.core.collection.OfflineRivals;
 import io.landfall.core.model.Action;
 import io.landfall.core.model.Part;
 import io.landfall.core.model.PartState;
 import io.landfall.core.model.Ticket;
+import io.landfall.core.model.Value;
 import io.landfall.core.wire.Bytes;
 import io.landfall.server.process.UnderWay.Begun;
 import io.landfall.server.process.UnderWay.Ended;
@@ -12,6 +14,7 @@ import io.landfall.server.process.UnderWay.Receipt;
 import io.landfall.server.process.UnderWay.Staged;
 import io.landfall.server.process.UnderWay.Standing;
 import io.landfall.server.process.UnderWay.Unknown;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,6 +37,10 @@ public final class StagedVerdicts {
 
     public static final Comparator<Group> BY_LOG_END =
             Comparator.comparingInt(Group::term).thenComparingLong(Group::index);
+
+    /// Stands for a part whose checks the file lacks.
+    private static final Part RIVAL_OF_ALL =
+            new Part(0, List.of(new Part.Touch(Bytes.of("any"), Part.UNCHECKED, new Action.Put(new Value.Int(0)))));
 
     private record LedgerView(Group shard, UnderWay fact) {}
 
@@ -64,6 +71,7 @@ public final class StagedVerdicts {
                         UnderWay.Binding _,
                         UnderWay.Horizon _,
                         UnderWay.Log _,
+                        UnderWay.Counter _,
                         UnderWay.Restore _,
                         UnderWay.Directory _ -> {}
             }
@@ -110,9 +118,10 @@ public final class StagedVerdicts {
     /// @param revision that which the copy has reached
     public Map<Staged, Verdict> of(List<UnderWay> copy, long revision) {
         Map<Staged, Verdict> verdicts = new LinkedHashMap<>();
+        Set<Ticket> overtaken = overtaken(copy, revision);
         for (UnderWay fact : copy) {
             if (fact instanceof Staged part && part.part().getActionsCount() > 0) {
-                boolean givesWay = part.revoked() && !isRecorded(part.ticket()) && hasRival(part, copy, revision);
+                boolean givesWay = overtaken.contains(part.ticket());
                 verdicts.put(part, givesWay ? Verdict.LEFT_OUT : of(part, groupOf(copy), revision));
             }
         }
@@ -123,44 +132,36 @@ public final class StagedVerdicts {
         return ledger.get(ticket) instanceof LedgerView view && view.fact instanceof Ended;
     }
 
-    /// Whether a part that may land would overtake the revoked one. Without their checks, any might.
-    private boolean hasRival(Staged revoked, List<UnderWay> copy, long revision) {
+    /// The revoked parts of a chosen copy that give way to a part which may land. Of two that are revoked, the first
+    /// stays.
+    public Set<Ticket> overtaken(List<UnderWay> copy, long revision) {
         Map<Ticket, Part> bodies = new HashMap<>();
+        Map<Bytes, Long> counters = new HashMap<>();
+        List<Ticket> firm = new ArrayList<>();
+        List<Ticket> revoked = new ArrayList<>();
         for (UnderWay fact : copy) {
             if (fact instanceof Standing part
                     && part.decoded() instanceof PartState.Dropped dropped
                     && dropped.bodyBytes() > 0) {
                 bodies.put(part.ticket(), Part.decode(dropped.body()));
+            } else if (fact instanceof UnderWay.Counter(String key, long value)) {
+                counters.put(Bytes.of(key), value);
+            } else if (fact instanceof Staged part && of(part, groupOf(copy), revision) != Verdict.LEFT_OUT) {
+                (part.revoked() && !isRecorded(part.ticket()) ? revoked : firm).add(part.ticket());
             }
         }
-        Part own = bodies.get(revoked.ticket());
-        return copy.stream()
-                .anyMatch(fact -> fact instanceof Staged other
-                        && !other.equals(revoked)
-                        && of(other, groupOf(copy), revision) != Verdict.LEFT_OUT
-                        && (own == null
-                                || !(bodies.get(other.ticket()) instanceof Part rival)
-                                || conflict(own, rival)));
-    }
-
-    /// It does not know the keys' values, so it takes any bound of an add for a conflict.
-    private static boolean conflict(Part one, Part other) {
-        if (one.revision() != Part.UNCHECKED || other.revision() != Part.UNCHECKED) {
-            return true;
+        OfflineRivals rivals = new OfflineRivals(counters);
+        firm.forEach(ticket -> rivals.add(bodies.getOrDefault(ticket, RIVAL_OF_ALL)));
+        Set<Ticket> overtaken = new HashSet<>();
+        for (Ticket ticket : revoked) {
+            Part body = bodies.getOrDefault(ticket, RIVAL_OF_ALL);
+            if (rivals.overtake(body)) {
+                overtaken.add(ticket);
+            } else {
+                rivals.add(body);
+            }
         }
-        Map<Bytes, Part.Touch> touches = new HashMap<>();
-        one.touches().forEach(touch -> touches.put(touch.key(), touch));
-        return other.touches().stream()
-                .anyMatch(touch -> touches.get(touch.key()) instanceof Part.Touch own
-                        && (own.writes() || touch.writes())
-                        && !(isFreeAdd(own) && isFreeAdd(touch)));
-    }
-
-    private static boolean isFreeAdd(Part.Touch touch) {
-        return !touch.checks()
-                && touch.action() instanceof Action.Add add
-                && add.min() == Long.MIN_VALUE
-                && add.max() == Long.MAX_VALUE;
+        return overtaken;
     }
 
     /// By its own transaction alone.
@@ -174,7 +175,9 @@ public final class StagedVerdicts {
                 && view.fact instanceof Ended ended
                 && !ended.revisions().isEmpty()) {
             // The outcome is that of the ID, so a revision that the copy has passed is another ticket's.
-            return ended.revisions().getOrDefault(group, 0L) > revision ? Verdict.LANDS : Verdict.LEFT_OUT;
+            boolean isOwed = ended.revisions().get(group) instanceof Long own
+                    && (own > revision || part.part().getActionsCount() == 0);
+            return isOwed ? Verdict.LANDS : Verdict.LEFT_OUT;
         }
         if (ruledOut.contains(ticket)) {
             return Verdict.LEFT_OUT;

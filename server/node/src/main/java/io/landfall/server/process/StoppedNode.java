@@ -1,5 +1,7 @@
 package io.landfall.server.process;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.landfall.api.Entry;
 import io.landfall.api.Part;
 import io.landfall.core.collection.OfflineCollection;
@@ -88,6 +90,8 @@ public final class StoppedNode implements AutoCloseable {
                         part));
                 shard(open.ticket().shard()).ifPresent(shard -> found.add(askLedger(shard, open)));
             }
+            store.readNow(group, view -> rows.countersOfRevokedParts(StoredRows.view(view)))
+                    .forEach((key, value) -> found.add(new UnderWay.Counter(new String(key.array(), UTF_8), value)));
             rows.receipts().forEach((ticket, committed) -> found.add(new UnderWay.Receipt(ticket, committed)));
             rows.standings().forEach((ticket, state) -> found.add(UnderWay.Standing.of(ticket, state)));
             rows.watermarks().forEach(watermark -> found.add(UnderWay.Forgotten.of(watermark)));

@@ -38,6 +38,9 @@ public sealed interface UnderWay {
         }
     }
 
+    /// The value of a key that a revoked part adds to.
+    record Counter(String key, long value) implements UnderWay {}
+
     /// How the ticket's part has ended in this copy of its collection, or ends if it never lands.
     ///
     /// @param state a [PartState] in Base64
