@@ -4,6 +4,6 @@
 
 **Cause.** `SimpleQueue.get` never returned from a very short timeout. CPython seems to take a remaining time below zero for no timeout.
 
-**Fix.** A blocking mailbox is a `Queue`. That is slower, by an amount that was not timed.
+**Fix.** A blocking mailbox is a `Queue`, and so is that of discovery's pings, which a tester found by reading. That is slower, by an amount that was not timed.
 
 **Test.** `test_waiting.py`, which hung before.

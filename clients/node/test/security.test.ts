@@ -89,6 +89,18 @@ test("a CA file that is a pipe is read once", async (t) => {
   await assert.doesNotReject(landfall.listCollections());
 });
 
+test("a token file may be missing for a while, once it has been read", async (t) => {
+  const tokenFile = (process.env.LANDFALL_TOKEN_FILE = `${dir}/changing.token`);
+  const landfall = connect(t, { ca });
+  delete process.env.LANDFALL_TOKEN_FILE;
+
+  await assert.rejects(landfall.listCollections(), { code: status.UNAUTHENTICATED });
+  writeFileSync(tokenFile, token);
+  await landfall.listCollections();
+  rmSync(tokenFile);
+  await assert.doesNotReject(landfall.listCollections());
+});
+
 const wrong: Record<string, Options> = {
   "no TLS": {},
   "no token": { ca },

@@ -45,3 +45,19 @@ class AsyncStreamsTest(unittest.IsolatedAsyncioTestCase):
         await stream.aclose()
         self.assertEqual([change async for change in stream], [])
         self.assertEqual(asyncio.all_tasks(), {asyncio.current_task()})
+
+    async def test_it_goes_on_in_a_later_event_loop(self):
+        self.may_answer.set()
+        stream = self.landfall.changes("c")
+
+        async def revision():
+            return (await anext(stream, None) or self.fail("It ended early.")).revision
+
+        self.assertEqual([await asyncio.to_thread(asyncio.run, revision()) for _ in range(3)], [1, 2, 3])
+
+    async def test_it_says_so_if_a_loop_ended_while_a_page_was_coming(self):
+        stream = self.landfall.changes("c")
+        with self.assertRaises(asyncio.TimeoutError):
+            await asyncio.to_thread(asyncio.run, asyncio.wait_for(anext(stream), 0.01))
+        with self.assertRaisesRegex(RuntimeError, "Open it again"):
+            await anext(stream)

@@ -13,7 +13,7 @@ from landfall._outcomes import Action, Fate, FollowedPartial, Outcome, Partial
 from landfall._own_work import let_own_work_run, owning_work
 from landfall._run import BaseTx, Run
 from landfall._values import Change, Entry, Reading, Value, as_int, as_text
-from landfall._waiting import AsyncioMailboxes, Mailboxes
+from landfall._waiting import AsyncioMailboxes, Mailboxes, next_step
 
 T = TypeVar("T")
 
@@ -167,7 +167,10 @@ class _Items(AsyncIterator[T]):
     async def __anext__(self) -> T:
         while not self._items:
             coming = self._page = self._page or self._ask()
-            await asyncio.wait([coming])  # Unlike a plain await, this leaves the task running if it is cancelled.
+            if coming.cancelled():
+                raise RuntimeError("This stream ended with its event loop. Open it again from the last position.")
+            if not coming.done():  # Its loop may be an earlier one.
+                await asyncio.wait([coming])  # Unlike a plain await, this leaves the task running if it is cancelled.
             if coming is self._page:  # Else another task has taken it.
                 if (page := coming.result()) is None:
                     raise StopAsyncIteration
@@ -185,7 +188,10 @@ class _Items(AsyncIterator[T]):
 
     def _ask(self) -> asyncio.Task[list[T] | None]:
         async def next_page() -> list[T] | None:
-            return await anext(self._pages, None)
+            try:
+                return await next_step(self._pages)
+            except StopAsyncIteration:
+                return None
 
         task = asyncio.create_task(next_page())
         # Nobody takes the error of a stream that was abandoned, and asyncio would log that.

@@ -1,7 +1,6 @@
 """The client whose calls block. Threads may share one."""
 
 import inspect
-import sys
 from collections.abc import Callable, Iterable, Iterator
 from typing import TypeVar
 
@@ -11,7 +10,7 @@ from landfall._draft import Draft
 from landfall._outcomes import Fate, FollowedPartial, Outcome, Partial
 from landfall._run import BaseTx
 from landfall._values import Change, Entry, Reading, Value, as_int, as_text
-from landfall._waiting import BlockingMailbox, Mailboxes, finish
+from landfall._waiting import BlockingMailbox, Mailboxes, finish, next_step
 
 T = TypeVar("T")
 
@@ -193,17 +192,9 @@ class Landfall(BaseClient):
 
 
 def _items(pages: Pages[T]) -> Iterator[T]:
-    # An event loop on this thread would adopt the generator at its first step, and close it when the loop ends.
-    hooks = sys.get_asyncgen_hooks()
-    sys.set_asyncgen_hooks(None, None)
-    try:
-        step = pages.asend(None)
-    finally:
-        sys.set_asyncgen_hooks(*hooks)
     while True:
         try:
-            page = finish(step)
+            page = finish(next_step(pages))
         except StopAsyncIteration:
             return
         yield from page
-        step = pages.asend(None)

@@ -4,7 +4,7 @@ import math
 import threading
 from collections import Counter
 from collections.abc import Callable
-from queue import Empty, SimpleQueue
+from queue import Empty, Queue
 from random import SystemRandom
 from time import monotonic
 
@@ -80,7 +80,7 @@ class Discovery:
 
 
 def _ping(session: Session, digest: int) -> pb.Route | None:
-    replies: SimpleQueue[Reply] = SimpleQueue()
+    replies: Queue[Reply] = Queue()
     tag, ping = frame(pb.Call(known_nodes=digest), _PING_SECONDS)
     session.send(tag, ping, replies)
     try:

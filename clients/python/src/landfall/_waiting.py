@@ -9,8 +9,9 @@ import asyncio
 import contextlib
 import math
 import random
+import sys
 from collections import deque
-from collections.abc import Coroutine
+from collections.abc import AsyncGenerator, Coroutine
 from queue import Empty, Queue
 from typing import Any, Generic, Protocol, TypeVar, cast
 
@@ -65,6 +66,16 @@ def finish(coroutine: Coroutine[Any, Any, T]) -> T:
     except StopIteration as done:
         return cast("T", done.value)
     raise AssertionError("a blocking call was suspended")
+
+
+def next_step(pages: AsyncGenerator[T, None]) -> Coroutine[Any, Any, T]:
+    """An event loop on this thread would adopt the generator at its first step, and close it when the loop ends."""
+    hooks = sys.get_asyncgen_hooks()
+    sys.set_asyncgen_hooks(None, None)
+    try:
+        return pages.asend(None)
+    finally:
+        sys.set_asyncgen_hooks(*hooks)
 
 
 class AsyncioMailboxes:
