@@ -114,7 +114,16 @@ final class PlacementDraft {
 
     /// Whether its heap holds no further group.
     boolean isFull(Node node) {
-        return shares.stream().mapToInt(kind -> kind.held(node)).sum() >= heaps.mostGroups(node);
+        return held(node) >= heaps.mostGroups(node);
+    }
+
+    /// Whether it is full, and would not be with one group fewer.
+    boolean isJustFull(Node node) {
+        return held(node) == heaps.mostGroups(node);
+    }
+
+    private int held(Node node) {
+        return shares.stream().mapToInt(kind -> kind.held(node)).sum();
     }
 
     int allHomes(Node node) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /// Changes groups' members. A group swaps one member at a time, and its next swap waits until its leader has
@@ -21,6 +22,9 @@ import java.util.stream.Stream;
 /// heap is full.
 final class ReplicaBalancer {
     private record Swap(Node out, Node in) {}
+
+    /// A swap that only its newcomer's full heap prevents.
+    private record Wish(Group group, Swap swap) {}
 
     private record Handover(int out, String toZone) {}
 
@@ -52,6 +56,7 @@ final class ReplicaBalancer {
     /// Takes groups off the nodes in this state.
     void vacate(Node.State state) {
         boolean anyIsFull = active().anyMatch(draft::isFull);
+        Map<Integer, Wish> byFullNode = new HashMap<>();
         scanner.walk("vacate " + state, draft.groups(), group -> {
             List<Node> leaving = draft.membersOf(group).stream()
                     .filter(node -> node.state() == state)
@@ -65,9 +70,60 @@ final class ReplicaBalancer {
             if (!free.isEmpty()) {
                 best(group, free)
                         .or(() -> anyIsFull ? pastTheFull(group, free.getFirst()) : Optional.empty())
-                        .ifPresent(swap -> make(group, swap));
+                        .ifPresentOrElse(swap -> make(group, swap), () -> {
+                            if (anyIsFull) {
+                                wishes(group, free.getFirst())
+                                        .forEach(wish -> byFullNode.putIfAbsent(wish.swap.in.id(), wish));
+                            }
+                        });
             }
         });
+        if (!byFullNode.isEmpty()) {
+            scanner.walk("make room " + state, draft.groups(), other -> makeRoom(draft.group(other.id()), byFullNode));
+        }
+    }
+
+    /// Empty unless every node that could take the group is full.
+    private List<Wish> wishes(Group group, Node out) {
+        List<Swap> swaps = active().filter(
+                        in -> draft.liveness.isHeard(in) && !group.members().contains(in.id()))
+                .map(in -> new Swap(out, in))
+                .toList();
+        Predicate<Swap> isAllowed = swap -> draft.isForcedOut(out) || keepsItsSpread(group, swap);
+        if (swaps.stream().filter(swap -> !draft.isFull(swap.in)).anyMatch(isAllowed)) {
+            return List.of();
+        }
+        scanner.weighed(swaps.size());
+        return swaps.stream()
+                .filter(isAllowed)
+                .map(swap -> new Wish(group, swap))
+                .toList();
+    }
+
+    /// Moves the group off a full node that another waits for. Both swaps are made together, so that nothing else
+    /// takes the room, and no group is moved in vain.
+    private void makeRoom(Group other, Map<Integer, Wish> byFullNode) {
+        for (Node full : draft.membersOf(other)) {
+            Wish wish = byFullNode.get(full.id());
+            if (wish == null
+                    || !wish.group.equals(draft.group(wish.group.id()))
+                    || !takesArrivals(full)
+                    || !draft.isJustFull(full)) {
+                continue;
+            }
+            if (!draft.groupReports.isSettled(other) || !draft.isInPlace(other) || !allAnswer(other)) {
+                return;
+            }
+            List<Node> takers =
+                    draft.nodesOf(other.cell()).stream().filter(this::hasRoom).toList();
+            scanner.weighed(draft.nodesOf(other.cell()).size());
+            Optional<Swap> away = bestAmong(takers, other, full, false);
+            if (away.isPresent()) {
+                make(other, away.get());
+                make(wish.group, wish.swap);
+                return;
+            }
+        }
     }
 
     /// A full node may never have room, so a group that must leave another does not wait for it.
@@ -143,7 +199,6 @@ final class ReplicaBalancer {
         scanner.weighed(candidates.size());
         FailureDomains failureDomains = draft.cells.failureDomains();
         ReplicaCounts shares = draft.shares(draft.kindOf(group));
-        int before = failureDomains.cost(draft.membersOf(group));
         return candidates.stream()
                 .filter(in -> !group.members().contains(in.id()) && !draft.isFull(in))
                 .map(in -> new Swap(out, in))
@@ -152,9 +207,13 @@ final class ReplicaBalancer {
                         .thenComparing(swap -> !draft.belongs(swap.in, group))
                         .thenComparingInt(swap -> shares.held(swap.in)))
                 .filter(swap -> hasRoom(swap.in))
-                .filter(swap -> forced
-                        || failureDomains.cost(after(group, swap)) <= before
-                        || draft.cells.isSound(after(group, swap)));
+                .filter(swap -> forced || keepsItsSpread(group, swap));
+    }
+
+    private boolean keepsItsSpread(Group group, Swap swap) {
+        FailureDomains failureDomains = draft.cells.failureDomains();
+        return failureDomains.cost(after(group, swap)) <= failureDomains.cost(draft.membersOf(group))
+                || draft.cells.isSound(after(group, swap));
     }
 
     /// Takes each group that is out of place one step towards a well spread five in its cell.
@@ -279,9 +338,11 @@ final class ReplicaBalancer {
     }
 
     private boolean hasRoom(Node node) {
-        return draft.mayBeGivenGroups(node)
-                && arriving.getOrDefault(node.id(), 0) < movesPerNode
-                && !draft.isFull(node);
+        return takesArrivals(node) && !draft.isFull(node);
+    }
+
+    private boolean takesArrivals(Node node) {
+        return draft.mayBeGivenGroups(node) && arriving.getOrDefault(node.id(), 0) < movesPerNode;
     }
 
     private boolean allAnswer(Group group) {

@@ -3,7 +3,6 @@ package io.landfall.core.directory;
 import static io.landfall.core.directory.PlacementTest.found;
 import static io.landfall.core.directory.PlacementTest.node;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.core.directory.Catalog.Node;
 import io.landfall.core.message.ToDirectory;
@@ -183,10 +182,9 @@ class HeapCapacityTest {
         assertThat(fleet.stateOf(11)).isEqualTo(Node.State.RETIRED);
     }
 
-    /// See "A move can wait for ever if the heaps are nearly full" among the known issues. The two nodes that could
-    /// take a dead node's group are full, and the four others have room for any group of theirs.
+    /// The two nodes that could take a dead node's group are full, and the four others have room for any of theirs.
     @Test
-    void knownIssueNoGroupIsMovedToMakeRoomForAnother() {
+    void aGroupIsMovedToMakeRoomForAnother() {
         Fleet fleet = filled(7, _ -> MOST);
         List<Integer> members = fleet.catalog().groups().getLast().members();
         int[] heaps = IntStream.range(0, 7)
@@ -194,13 +192,14 @@ class HeapCapacityTest {
                 .toArray();
         watch(fleet, node -> heaps[node]);
         int dead = members.getFirst();
-        long held = fleet.heldBy(dead);
 
         fleet.silent.add(dead);
         fleet.runMinutes(120);
 
-        assertThat(fleet.heldBy(dead)).as("its other groups have moved").isLessThan(held);
-        assertThatThrownBy(() -> assertThat(fleet.heldBy(dead)).isZero()).isInstanceOf(AssertionError.class);
+        assertThat(fleet.heldBy(dead)).isZero();
+        List<Catalog.Group> atRest = fleet.catalog().groups();
+        fleet.afterEachPeriod = () -> assertThat(fleet.catalog().groups()).isEqualTo(atRest);
+        fleet.runMinutes(20);
     }
 
     /// Every group wants the lone node, which holds only two thirds of them.
