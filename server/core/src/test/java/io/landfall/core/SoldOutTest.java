@@ -16,6 +16,8 @@ import io.landfall.core.model.Part;
 import io.landfall.core.model.Reason;
 import io.landfall.core.model.Value;
 import io.landfall.core.wire.Bytes;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -152,6 +154,38 @@ class SoldOutTest {
         assertThat(reason("booking2")).isEqualTo(Reason.OUT_OF_BOUNDS);
     }
 
+    /// So many other keys are deleted during each attempt that some share the lane's place in `RecentDeletions`.
+    @Test
+    void aTrueSoldOutOnAHotKeyIsFinalBesideVeryManyDeletions() {
+        trio.submit("stock", null, pallets(1));
+        for (int attempt = 1; attempt <= 2; attempt++) {
+            String booking = "booking" + attempt;
+            touchManyKeys("put" + attempt, key -> put(key, 1));
+            trio.heldUp = (to, message) -> to == A && isPendOf(booking, message);
+            trio.submit(booking, check(LANE, 0), fivePalletsAt(attempt));
+            touchManyKeys("delete" + attempt, key -> new Part.Touch(key, Part.UNCHECKED, DELETE_LANE.action()));
+            trio.submit("rival" + attempt, null, pallets(1));
+            trio.heldUp = (_, _) -> false;
+            trio.pass(100);
+        }
+        assertThat(reason("booking1")).as("the scene").isEqualTo(Reason.BUSY);
+        assertThat(reason("booking2")).isEqualTo(Reason.OUT_OF_BOUNDS);
+    }
+
+    /// The first loss makes the leader watch the lane apart from the other keys of its place.
+    @Test
+    void aDeletionOfAKeyThatALoserWantedAbsentStillCastsDoubt() {
+        deleteLaneUnderAnotherCoordinator();
+        trio.submit("loser", check(LANE, 0), fivePalletsAt(1));
+        trio.submit("close again", put(LANE, 1), null);
+        trio.heldUp = (to, message) -> to == A && isPendOf("booking", message);
+        trio.submit("booking", check(LANE, 0), fivePalletsAt(1));
+        trio.submit("reopen again", DELETE_LANE, pallets(1));
+        trio.heldUp = (_, _) -> false;
+        trio.pass(100);
+        assertThat(reason("booking")).isEqualTo(Reason.BUSY);
+    }
+
     /// Every question is then asked several times.
     @Test
     void aTrueSoldOutIsFinalOverASlowLinkToo() {
@@ -163,6 +197,15 @@ class SoldOutTest {
 
     private static boolean isPendOf(String name, Message message) {
         return message instanceof ToCollection.Pend pend && pend.header().id().equals(Trio.id(name));
+    }
+
+    private void touchManyKeys(String name, Function<Bytes, Part.Touch> touch) {
+        trio.submitToA(
+                name,
+                IntStream.range(1_000, 4_000)
+                        .mapToObj(key -> Bytes.of("k" + key))
+                        .map(touch)
+                        .toArray(Part.Touch[]::new));
     }
 
     private static Part.Touch pallets(long delta) {

@@ -360,6 +360,7 @@ final class PartTable {
                 ? new PartState.Refused(reason, key)
                 : new PartState.Dropped(reason, key, keepBody ? part.body : NOTHING);
         partState.write(CollectionReplica.Decision.BAR.of(part.ticket, proposals));
+        deletions.watchKeysOf(part);
         finish(part, partState);
     }
 
