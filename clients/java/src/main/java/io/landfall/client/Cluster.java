@@ -246,8 +246,13 @@ final class Cluster implements Window.Host, Discovery.Host, AutoCloseable {
 
     @Override
     public boolean isSwamped() {
-        return 2 * links.stream().filter(Link::isSwamped).count()
-                > links.stream().filter(Link::isUp).count();
+        return isSwamped(
+                links.stream().filter(Link::isSwamped).count(),
+                links.stream().filter(Link::isUp).count());
+    }
+
+    static boolean isSwamped(long swampedNodes, long nodes) {
+        return 2 * swampedNodes > nodes;
     }
 
     /** Grows with the links, so that an idle client sends about as many pings to a large cluster as to a small one. */

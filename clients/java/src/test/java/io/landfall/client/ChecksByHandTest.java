@@ -130,6 +130,35 @@ class ChecksByHandTest {
         assertThat(node.calls).noneMatch(Call::hasDecline);
     }
 
+    /**
+     * See "A true "sold out" can stay BUSY" among the known issues. The client gets the same answers as in {@link
+     * #givingUpOnAKeyThatComesAndGoesRunsAgain}, so it goes on for as long as the key changes.
+     */
+    @Test
+    void knownIssueAFixedCheckOfAbsenceRunsForAsLongAsItsKeyChanges() {
+        Outcome outcome = transact(tx -> {
+            tx.expect("c", "k", 0);
+            revisions.put("k", 10L + Math.min(runs.get(), 12));
+            tx.giveUp("sold out");
+        });
+
+        assertThat(outcome).isInstanceOf(Outcome.Lost.class);
+        assertThat(node.calls).noneMatch(Call::hasDecline);
+        assertThatThrownBy(() -> assertThat(runs).hasValueLessThan(12)).isInstanceOf(AssertionError.class);
+    }
+
+    @Test
+    void givingUpOnAKeyThatComesAndGoesRunsAgain() {
+        assertCommitsInRun(13, tx -> {
+            revisions.remove("k");
+            tx.expect("c", "k", revision("k"));
+            if (runs.get() <= 12) {
+                revisions.put("k", 10L + runs.get());
+                tx.giveUp("torn");
+            }
+        });
+    }
+
     @Test
     void aWriteOnAFixedRevisionThatIsStaleEndsSoonAndSaysWhy() {
         Outcome.Lost loss = (Outcome.Lost) transact(tx -> tx.expect("c", "k", 5).put("c", "k", 9));

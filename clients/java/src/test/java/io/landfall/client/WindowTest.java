@@ -70,7 +70,7 @@ class WindowTest {
 
         @Override
         public boolean isSwamped() {
-            return busyUntilNanos - nowNanos > swampedFromNanos;
+            return Cluster.isSwamped(busyUntilNanos - nowNanos > swampedFromNanos ? 5 : 0, nodes);
         }
 
         @Override
@@ -89,6 +89,9 @@ class WindowTest {
     private int allowance = 900;
 
     private long busyUntilNanos;
+
+    /** The queue is that of five of them. */
+    private int nodes = 5;
 
     /** A ping crosses the queue once, and a call a dozen times. */
     private long swampedFromNanos = 1_200 * MS;
@@ -127,6 +130,37 @@ class WindowTest {
 
         long served = succeededIn(35);
         assertThatThrownBy(() -> assertThat(served).isGreaterThan(ceiling / 2)).isInstanceOf(AssertionError.class);
+    }
+
+    /** See "An overload of one cell is not recognised" among the known issues. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2_000})
+    void knownIssueOneSwampedCellOfTwoServesNothingInTime(int soundPerSecond) {
+        int ceiling = 200;
+        nodes = 10;
+        allowance = 5_120;
+        List<Call> swamped = new ArrayList<>();
+        for (int i = 0; i < 2_000 * 40; i++) {
+            swamped.add(enter(window, 10 * SECOND, call -> serveUntilTheDeadline(call, ceiling, false)));
+            if (soundPerSecond > 0) {
+                enter(window, 10 * SECOND, this::serveInASoundCell);
+            }
+            pass(SECOND / 2_000);
+        }
+
+        long served = swamped.stream()
+                .filter(call -> call.succeeded() && call.endNanos / SECOND == 35)
+                .count();
+        assertThat(succeededIn(35) - served).as("in the sound cell").isEqualTo(soundPerSecond);
+        assertThatThrownBy(() -> assertThat(served).isGreaterThan(ceiling / 2)).isInstanceOf(AssertionError.class);
+    }
+
+    private void serveInASoundCell(Call call) {
+        host.after(10 * MS, () -> {
+            window.observe(1, 10 * MS, 0);
+            call.endNanos = nowNanos;
+            call.result.complete(null);
+        });
     }
 
     private void offerTenTimes(int ceiling, boolean lateAnswersAreTimed) {

@@ -39,6 +39,16 @@ class FarMemberTest {
         assertThatThrownBy(() -> assertThat(voters).contains(5)).isInstanceOf(AssertionError.class);
     }
 
+    /// The same known issue. This member gets its vote, but cannot take a near voter's place.
+    @Test
+    void knownIssueAVoterWithARoundTripOfFourSecondsMakesNoMajorityOnceTheLeaderDies() {
+        loseTheLeaderAndAnother(Duration.ofSeconds(1)).awaitWrites(Duration.ofMinutes(3));
+
+        Cluster farther = loseTheLeaderAndAnother(Duration.ofSeconds(2));
+
+        assertThatThrownBy(() -> farther.awaitWrites(Duration.ofMinutes(3))).isInstanceOf(AssertionError.class);
+    }
+
     @Test
     void aFarMemberKeepsUpWithMoreEntriesInARoundTripThanOneMessageHolds() {
         Cluster cluster = new Cluster(1, 1, RaftSettings.defaults());
@@ -101,6 +111,16 @@ class FarMemberTest {
         }
         cluster.replace(4, 5);
         cluster.boot(5);
+        return cluster;
+    }
+
+    private static Cluster loseTheLeaderAndAnother(Duration oneWay) {
+        Cluster cluster = withANewMember(oneWay, RaftSettings.defaults());
+        awaitItsVote(cluster);
+        int leader = cluster.status(0).getFirst().leader();
+        cluster.machine(leader).losePower();
+        cluster.machine((leader + 1) % 4).losePower();
+        cluster.world.runFor(Duration.ofSeconds(1));
         return cluster;
     }
 
