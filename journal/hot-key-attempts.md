@@ -1,8 +1,8 @@
 # Attempts at the hot keys that still collapse or starve
 
-Six [known issues](../docs/known-issues.md#bugs-under-contention-or-overload) were tried again, after [turns could be suspended](bugs/false-age-starves-readers.md#two-ways-round-that-fix). None was mended. That suspension has since been undone, so these numbers and this patch need its patch first.
-Each has a deterministic test that is expected to fail. All numbers are from `Leaders`, the real collections and coordinator in simulated time, where a key serves about 22 transactions a second.
-Nothing here was run on real nodes. [One patch](experiments/contention/hot-key-attempts.patch) has every attempt, behind the system properties that are named below.
+Six [known issues](../docs/known-issues.md#bugs-under-contention-or-overload) were tried again, after [turns could be suspended](bugs/false-age-starves-readers.md#two-ways-round-that-fix). None was mended then. That suspension has since been undone, so these numbers and this patch need its patch first.
+Each has a deterministic test that is expected to fail. Their numbers are from `Leaders`, the real collections and coordinator in simulated time, where a key serves about 22 transactions a second.
+Later attempts name their own tests and patches. The rest were not run on real nodes, and [one patch](experiments/contention/hot-key-attempts.patch) has them all, behind the system properties that are named below.
 
 ## Keys read in opposite orders, and bookings on several popular keys
 
@@ -44,7 +44,7 @@ But `aBurstOfReadersThatHasBeenLetInAllGetsThrough` fails: calls that would have
 | A longest turn of 15 s (`x.longest=15`) | A function of 12 s gets through. That only moves the limit, and a caller that dies would keep its keys for longer than a stuck part does |
 
 The likely cause of the first two is that a first run which stood in another line looks slow. Its retry then counts as late, and wounds the writers ahead of it.
-Giving such a retry the long turn but not the right to wound is left to try.
+Giving such a retry the long turn but not the right to wound [worked](bugs/slow-function-needs-three-runs.md).
 
 ## A true "sold out" stays `BUSY`
 
@@ -52,8 +52,38 @@ Giving such a retry the long turn but not the right to wound is left to try.
 The revoked restocking can still land, and may have landed elsewhere already, so nobody knows yet that "sold out" is true.
 
 The collection could make it true by dropping that part, which was not run. But that could turn a restocking into a partial although no rival took its keys, and the promises forbid it.
-So this wait is one that safety needs. It ends when the writer's shard answers. The other two forms, many deletions and a fixed `expect(key, 0)`, were not tried and have no test.
+So this wait is one that safety needs. It ends when the writer's shard answers. The form with many deletions [was mended](bugs/sold-out-beside-deletions.md).
+
+For a fixed `expect(key, 0)`, [a patch](experiments/contention/fixed-check-of-absence.patch) takes a second miss for hopeless, whatever the key's revision. The expected failure in `ChecksByHandTest` then ends early.
+But two honest functions there no longer commit: they read a key that comes and goes, and find it absent each time. The client gets the same answers for both kinds, for any number of runs, so no count of misses can tell them apart.
+A node could, by saying since when a key has existed. Rows do not hold that.
 
 ## A liar that submits losing attempts
 
 `x.all=true` suspends the turns of retries too. Every honest call beside that liar then commits. But a function of 500 ms among blind writers times out beside each of the six liars that only read, where it now commits within 5 s.
+
+## An overload of one cell
+
+The Java client counts a cluster as swamped only if most nodes say so. In `WindowTest`'s model, one cell of two serves 200 calls a second and is offered 2,000. These are the calls served in the 36th second, with [this patch](experiments/contention/one-swamped-cell.patch).
+
+| Change | Swamped cell, if the other is idle | If the other is offered 2,000 | That other cell |
+| --- | --- | --- | --- |
+| None | 0 | 0 | 2,000 |
+| Three swamped nodes are enough (`x.cell=true`) | 200 | 0 | 2,000 |
+| And prompt answers do not outweigh them (`x.cut=true`) | 200 | 173 | **4** |
+
+Neither was kept. The first helps only a client that uses no other cell, and by reading it lets any three swamped nodes of hundreds take the allowance of every client, whichever cells it uses.
+One window cannot hold back one cell's calls alone. A fix needs a window for each cell, but a `transact` is admitted before it is known which collections it will use.
+
+## A thousand Python tasks on one key
+
+These are from five real nodes at `9be8cd00`, which shared three cores with [the load](experiments/contention/python_hot_key.py). Its tasks retry each refusal at once. Runs of 10 s alternated, with [this patch](experiments/contention/python-hot-key.patch). Sixteen tasks commit about 340 a second.
+
+| Change | Commits a second | Refusals a second |
+| --- | --- | --- |
+| None | 12, 18 | 1,604, 1,887 |
+| A refusal is raised after a random pause of up to 2 s (`X_PAUSE=2`) | 146, 119 | 650, 660 |
+| At most 64 calls run (`X_WINDOW=64`) | 273, 285 | 0, 0 |
+
+Neither was kept, since a saturated key must refuse at once and affect no other key. The pause breaks the first half, and the window the second. A task that is refused at once and calls again at once never rests, so such tasks fill any interpreter.
+A refusal could be made cheaper, which was not tried: it takes as many calls as a commit, as `test_hot_key.py` shows.

@@ -25,3 +25,21 @@ eight messages, of 512 entries or 1 MiB each, in a round trip.
 **Seen to fail again,** by a second reader. Of the nine cases of `FarMemberTest`, six fail without the later rule of promotion, eight without both, and one with a window of one message.
 None fails if a feed keeps its slot. Nor did 40 or 100 groups at up to 28 times the load, in which the votes came at most 2.3 s later.
 `FeedSlotsTest.aFarFollowerKeepsUpInMoreGroupsThanThereAreSlots` does fail then: a far voter restarts, and each leader's one loop must feed it in twelve groups or more, whose heaps keep few entries.
+
+## An attempt at round trips of over 5 s
+
+[A patch](../experiments/waits/far-member.patch) lets each round take 5 s more than twice the last, while the learner keeps answering and has not stalled. In the simulator the move then ends.
+Then the leader and another near member were switched off, so that the group needed the new one. Each cell is one run, of at most 300 s.
+
+| Round trip | The move ends after | With the patch | The group then commits again after |
+| --- | --- | --- | --- |
+| 0.35 s | 5 s | | 3 s |
+| 2 s | 14 s | | 16 s |
+| 4 s | 33 s | | never |
+| 6 s | never | 51 s | never |
+| 12 s | never | 161 s, or 97 s if old entries are resent after 15 s | never |
+
+**It was not kept,** because that vote does not help when it is needed, probably since each election is given up before it arrives. The move would end, and a drain would take a sound voter away, so a group that survives only one failure would pass for whole.
+A move that waits keeps the old voter. A real fix needs elections whose timeouts follow the farthest voter.
+
+The table also shows that the present limit is too generous: a voter at 4 s is no help either. `FarMemberTest` has an expected failure for each.

@@ -23,3 +23,17 @@ A leader appends for a tick between two pauses, so that no node can stop a group
 **A second reading.** By reading. The README's cure, a larger `--pinned-log`, had been undone by [the limit on the log's index](log-index.md). That is fixed.
 
 **Seen to fail again,** by a second reader. Of the nine cases of `OutrunCopyTest`, eight fail without the pauses, and six if the rate does not give way. The two `aCopyFinishes…` are among those six.
+
+## Attempts for a receiver whose log is slow
+
+Writers [do not pause](pause-for-a-sick-receiver.md) for such a receiver. [A patch](../experiments/waits/pause-for-a-slow-log.patch) has three ways to make them. These are twelve simulated minutes of the known issue's scene, for two seeds.
+
+| The writers pause | Copies that arrived | Entries behind at the end | Commits in the worst minute | Minutes under half the usual 3,300 |
+| --- | --- | --- | --- | --- |
+| Never, as now | 0, 0 | 43,002, 42,892 | 3,196, 3,208 | 0, 0 |
+| Always | 2, 1 | 156, 72 | 217, 288 | 8, 1 |
+| Once a copy has been outrun | 1, 1 | 127, 122 | 491, 228 | 3, 3 |
+| While the sender is reading a page | 2, 2 | 5,816, 132 | 214, 227 | 9, 8 |
+
+The second mends the issue. **It was not kept,** because one slow disk then takes up to 93% of the commits of four sound nodes for minutes, which is the bug that ending those pauses had mended.
+With a bounded log there is no third way: what is written during a copy must fit the pinned log, so either the writers slow down or the copy begins again. Sending the entries along with the pages would lift that bound, but they would go to the very log that is slow.
