@@ -93,6 +93,9 @@ class StoppedNodeTest {
                 .atomic();
         assertThat(landfall.submit(order.build("ordered"))).isInstanceOf(Outcome.Committed.class);
         int leader = cluster.leaderOf(orders);
+        // Three followers can confirm it before their leader has written it.
+        Await.until(
+                "its log has the staged part", () -> holds(nodes.data(leader).resolve("log"), "was confirmed"));
         nodes.killAll();
 
         Command.Result listed = landfall("export", nodes.data(leader), orders, "--json");
@@ -126,7 +129,7 @@ class StoppedNodeTest {
             assertThat(client.scan(orders, "").map(Entry::getText)).containsExactly("for good", "was confirmed", "950");
             assertThat(client.read(capacity, "lane").getInt()).isEqualTo(7);
         } finally {
-            fresh.destroy();
+            NodeLogs.collectAndDestroy(fresh);
         }
     }
 
