@@ -48,6 +48,22 @@ class SuccessiveDrainsTest {
         await("both are retired", () -> isRetired(0) && isRetired(1), A_WHILE.multipliedBy(2));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void norForARetiredOneWhileTheDirectoryChangesItsLeader(int seed) {
+        formWithout(seed, 4);
+        drain(4);
+        await("node 4 is retired", () -> isRetired(4), A_WHILE);
+        IntStream.of(0, 1).forEach(this::drain);
+
+        for (int leaders = 0; leaders < 3; leaders++) {
+            restartTheDirectorysLeader();
+            scene.world.runFor(A_WHILE);
+        }
+
+        await("both are retired", () -> isRetired(0) && isRetired(1), A_WHILE);
+    }
+
     private void formWithout(int seed, int... dead) {
         scene = new Scene(seed, 5);
         IntStream.of(dead).forEach(node -> scene.cluster.host(node).machine.losePower());
