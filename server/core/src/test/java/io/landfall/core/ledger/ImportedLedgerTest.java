@@ -226,6 +226,12 @@ class ImportedLedgerTest implements ImportedLedger.Gaps {
         if (isRepaired) {
             assertThat(name.closure).as("%s", id).isEqualTo(new Closure.Repaired(1));
         }
+        if (outcome == null) {
+            assertThat(inLedger).as("the IDs that the ledger knew").doesNotContain(id);
+        } else if (!reported.contains(id) && outcome.reason() != Reason.INTERRUPTED) {
+            assertThat(outcome.kind()).isEqualTo(step.outcome.kind());
+            assertThat(landedIn(outcome)).isEqualTo(landedIn(step.outcome));
+        }
         if (outcome == null || outcome.parts().isEmpty()) {
             writes.forEach((collection, revision) ->
                     assertThat(isPruned(collection, revision)).isTrue());
@@ -236,10 +242,6 @@ class ImportedLedgerTest implements ImportedLedger.Gaps {
             assertThat(outcome.stamp().isReplayFor(71)).as("%s is a replay", id).isTrue();
         }
         assertThat(name.landedAttempt).isEqualTo(outcome.landed() && id.attempt() > 1 ? id.attempt() : 0);
-        if (!reported.contains(id) && outcome.reason() != Reason.INTERRUPTED) {
-            assertThat(outcome.kind()).isEqualTo(step.outcome.kind());
-            assertThat(landedIn(outcome)).isEqualTo(landedIn(step.outcome));
-        }
         if (!outcome.landed() && id.attempt() > 1) {
             assertThat(name.laterLosses.listed()).anyMatch(loss -> loss.reason() == outcome.reason());
         }
@@ -257,15 +259,16 @@ class ImportedLedgerTest implements ImportedLedger.Gaps {
         if (!outcome.landed() && outcome.reason() != Reason.UNDONE) {
             assertThat(writes).as("the writes of %s, which may be retried", id).isEmpty();
         }
-        if (guessed.contains(id)) {
-            return;
-        }
+        boolean isGuessed = guessed.contains(id);
         writes.forEach((collection, revision) -> {
             // Only the ledger can tell of a part that has been pruned.
-            if (inLedger.contains(id) || !isPruned(collection, revision)) {
+            if ((inLedger.contains(id) && !isGuessed) || !isPruned(collection, revision)) {
                 assertThat(landedIn(outcome)).as("%s", id).contains(collection);
             }
         });
+        if (isGuessed) {
+            return;
+        }
         for (Share part : outcome.parts()) {
             if (part.partState() instanceof PartState.Committed(long revision)) {
                 Long written = writes.get(part.collection());
