@@ -116,7 +116,7 @@ final class RandomCalls {
             return;
         }
         Attempt attempt = attempt(id);
-        Set<Reason> obstacles = model.obstaclesTo(attempt.name());
+        Set<Reason> obstacles = model.obstaclesTo(attempt);
         Answer answer = scene.call(callFor(attempt));
         if (record(attempt, answer)) {
             Outcome told = answer.getOutcome();

@@ -26,6 +26,10 @@ final class RestoreModel {
         String name() {
             return nameOf(id);
         }
+
+        int number() {
+            return id.equals(name()) ? 1 : Integer.parseInt(id.substring(name().length() + 1));
+        }
     }
 
     private record Verdict(Attempt attempt, Outcome.Kind kind, Reason reason, int time) {
@@ -75,7 +79,16 @@ final class RestoreModel {
         return verdicts.containsKey(id);
     }
 
-    /// Why a new attempt of that name may be lost. If there is no reason, it must land.
+    /// Why this unused attempt must be lost. If there is no reason, it must land.
+    Set<Reason> obstaclesTo(Attempt unused) {
+        Set<Reason> ofItsName = obstaclesTo(unused.name());
+        boolean isShutOut = !unused.name().endsWith("~repair")
+                && undone().stream()
+                        .anyMatch(each -> each.name().equals(unused.name()) && each.number() > unused.number());
+        return ofItsName.isEmpty() && isShutOut ? Set.of(Reason.OTHER_ATTEMPT) : ofItsName;
+    }
+
+    /// Why every new attempt of that name must be lost.
     Set<Reason> obstaclesTo(String name) {
         List<Verdict> own = verdicts.values().stream()
                 .filter(each -> each.attempt.name().equals(name))
