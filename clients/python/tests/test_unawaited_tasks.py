@@ -2,12 +2,29 @@
 
 import asyncio
 import itertools
+import math
 import unittest
+from collections import deque
+from types import SimpleNamespace
 from unittest import mock
 
 from scripted import ScriptedNode
 
-from landfall import AsyncLandfall
+from landfall import AsyncLandfall, Committed
+
+
+async def spin(_held):
+    for _ in itertools.count():
+        await asyncio.sleep(0)
+
+
+def write_after(turns):
+    async def take(tx):
+        for _ in range(turns):
+            await asyncio.sleep(0)
+        tx.put("c", "lane", 2)
+
+    return take
 
 
 class UnawaitedTasksTest(unittest.IsolatedAsyncioTestCase):
@@ -30,13 +47,47 @@ class UnawaitedTasksTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(await self.keys_written_beside(lambda _: asyncio.Event().wait()), ["order"])
 
     async def test_a_task_that_never_rests_is_an_error_only_if_the_function_started_it(self):
-        async def spin(_):
-            for _ in itertools.count():
-                await asyncio.sleep(0)
-
         with self.assertRaisesRegex(RuntimeError, "Await every task"):
             await self.keys_written_beside(spin)
         self.assertCountEqual(await self.keys_written_behind(gathers=2), ["order", "lane"])
+
+    async def test_a_queue_that_changes_while_it_is_copied_is_looked_at_again(self):
+        def changing():
+            queue = deque([None, None])
+            for handle in queue:
+                queue.append(handle)
+                yield handle
+
+        loop = SimpleNamespace(_ready=changing())
+        with mock.patch("landfall._own_work.asyncio", get_running_loop=lambda: loop, sleep=asyncio.sleep):
+            self.assertCountEqual(await self.keys_written_beside(write_after(turns=0)), ["order", "lane"])
+
+    async def test_a_busy_task_that_cannot_write_is_not_waited_for(self):
+        self.assertEqual(await self.keys_written_beside(lambda _: spin(None)), ["order"])
+
+    async def test_nor_is_it_after_gathered_reads(self):
+        async def book(tx):
+            self.addCleanup(asyncio.create_task(spin(None)).cancel)
+            await asyncio.gather(tx.read_int("c", "lane"))
+            tx.put("c", "order", 1)
+
+        async with AsyncLandfall(ScriptedNode(self).address) as landfall:
+            self.assertIsInstance(await landfall.transact("b", book), Committed)
+
+    async def test_a_busy_task_that_can_write_is_waited_for(self):
+        self.assertCountEqual(await self.keys_written_beside(write_after(turns=500)), ["order", "lane"])
+
+    async def test_the_wait_ends_at_the_deadline(self):
+        with (
+            mock.patch("landfall._own_work.monotonic", return_value=math.inf),
+            self.assertRaisesRegex(RuntimeError, "Await every task"),
+        ):
+            await self.keys_written_beside(write_after(turns=500))
+
+    async def test_known_issue_a_busy_task_that_only_holds_tx_fails_the_call(self):
+        """The known issue "An asyncio function that leaves a busy task behind can fail"."""
+        with self.assertRaisesRegex(RuntimeError, "Await every task"):
+            self.assertEqual(await self.keys_written_beside(spin), ["order"])
 
     async def test_known_issue_a_loop_that_hides_its_queue_leaves_deep_work_out(self):
         """The known issue "On uvloop, Python can leave out work"."""

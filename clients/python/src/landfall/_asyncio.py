@@ -10,7 +10,7 @@ from landfall._client import BaseClient, Pages
 from landfall._cuts import Landed, Range, Resolved, Snapshot
 from landfall._draft import Draft
 from landfall._outcomes import Action, Fate, FollowedPartial, Outcome, Partial
-from landfall._own_work import let_own_work_run, owning_work
+from landfall._own_work import count_references, let_own_work_run, owning_work
 from landfall._run import BaseTx, Run
 from landfall._values import Change, Entry, Reading, Value, as_int, as_text
 from landfall._waiting import AsyncioMailboxes, Mailboxes, next_step
@@ -58,8 +58,6 @@ class AsyncTx(BaseTx):
         for _ in range(_TURNS_TO_DELIVER if self._has_read_in_other_task else 0):
             if not self._run.open_reads:
                 await asyncio.sleep(0)
-        if not self._run.open_reads:
-            await let_own_work_run()
 
 
 class AsyncLandfall(BaseClient):
@@ -78,10 +76,14 @@ class AsyncLandfall(BaseClient):
         """As `Landfall.transact`. A function that reads nothing need not be async."""
 
         async def run(tx: AsyncTx) -> None:
+            references = count_references(tx)
             with owning_work():
                 if inspect.isawaitable(result := function(tx)):
                     await result
                 await tx._deliver_reads()
+                # If nothing has kept `tx`, no task can write any more, however busy it is.
+                if count_references(tx) != references and not tx._run.open_reads:
+                    await let_own_work_run(tx._run.deadline)
 
         return await self._transact(name, fingerprint, AsyncTx, run)
 

@@ -56,7 +56,7 @@ class Attempts(Generic[TxT]):
         try:
             outcome = await walk.skip_lost_repairs() if walk.is_repair else None
             while outcome is None and monotonic() < self._runs_deadline:
-                run = Run(self._read_in_turn)
+                run = Run(self._read_in_turn, self._runs_deadline)
                 outcome = await self._attempt(run, new_tx(run), function)
             if outcome is None:
                 late = walk.timed_out("Rivals or faults kept it from committing before the deadline.")

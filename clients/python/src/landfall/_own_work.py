@@ -1,9 +1,12 @@
 """What an asyncio function has set going, and has not awaited."""
 
 import asyncio
+import sys
+import weakref
 from collections.abc import Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
+from time import monotonic
 
 # Tasks and callbacks inherit it from whoever made them, however deeply they are nested.
 _OWNER: ContextVar[object] = ContextVar("landfall_run", default=None)
@@ -21,11 +24,17 @@ def owning_work() -> Iterator[None]:
         _OWNER.set(outer)  # A reset would raise if the garbage collector closed the coroutine in another context.
 
 
-async def let_own_work_run() -> None:
+def count_references(tx: object) -> int:
+    return sys.getrefcount(tx) + weakref.getweakrefcount(tx)
+
+
+async def let_own_work_run(deadline: float) -> None:
     """Returns once all that was begun within `owning_work` has ended, or waits for something outside the loop."""
     for _ in range(_MOST_TURNS):
         if not _is_own_work_ready():
             return
+        if monotonic() >= deadline:
+            break
         await asyncio.sleep(0)
     raise RuntimeError("The function returned while a task of its own kept running. Await every task.")
 
@@ -33,5 +42,9 @@ async def let_own_work_run() -> None:
 def _is_own_work_ready() -> bool:
     """asyncio has no public way to ask. A loop that hides its queue, as uvloop does, seems to have nothing ready."""
     owner = _OWNER.get()
-    ready = tuple(getattr(asyncio.get_running_loop(), "_ready", ()))  # Other threads add to it.
+    queue = getattr(asyncio.get_running_loop(), "_ready", ())
+    try:
+        ready = tuple(queue)
+    except RuntimeError:  # Another thread or the garbage collector has added to it, so the next turn looks again.
+        return True
     return any(handle._context.get(_OWNER) is owner for handle in ready)

@@ -16,8 +16,9 @@ Fetch: TypeAlias = Callable[[str, list[str]], Awaitable[pb.ReadResponse]]
 
 
 class Run:
-    def __init__(self, fetch: Fetch) -> None:
+    def __init__(self, fetch: Fetch, deadline: float) -> None:
         self._fetch = fetch
+        self.deadline = deadline
         self.seen: dict[str, dict[str, tuple[int, Value | None]]] = {}
         """The revision and the value of each key that it has read, by collection."""
         self.turns: dict[str, list[str]] = {}
