@@ -5,6 +5,7 @@ import io.landfall.local.Admins;
 import io.landfall.local.ClusterException;
 import io.landfall.local.Formation;
 import io.landfall.local.Health;
+import io.landfall.local.ListedNode;
 import io.landfall.local.Resumption;
 import java.time.Duration;
 import java.util.List;
@@ -49,8 +50,11 @@ final class InitCommand implements Callable<Integer> {
             }
             boolean formed = Formation.formIfEmpty(admins, statuses, clusterId, ledgerShards);
             System.err.println(formed ? "Formed a new cluster." : "The cluster was formed already.");
+            List<ListedNode> listed = statuses.entrySet().stream()
+                    .map(answer -> ListedNode.answering(answer.getKey(), answer.getValue()))
+                    .toList();
             // Founders that were rebooted before they first met cannot tell that they are new.
-            Resumption anew = new Resumption(admins, founders, true);
+            Resumption anew = new Resumption(admins, listed, true);
             boolean serving = admins.awaitAll(founders, limit, status -> {
                 if (status.getAwaitsOrderInRun() != 0) {
                     anew.offer();

@@ -1,12 +1,15 @@
 package io.landfall.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import io.landfall.api.NodeStatus;
 import io.landfall.local.Admins;
 import io.landfall.local.Health;
+import io.landfall.local.ListedNode;
 import io.landfall.local.Resumption;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.BooleanSupplier;
 import picocli.CommandLine.Command;
@@ -19,6 +22,7 @@ import picocli.CommandLine.Option;
             "Lets a cluster go on after a power cut, if its nodes are the ones that you list. Harmless to repeat.",
             "Take the list from your inventory, never from status or from a node's disk: old disks list the nodes of"
                     + " their own time. Run it from a timer, and a power cut needs nobody.",
+            "Write each node as in its --api. If it must be called elsewhere, write API=ELSEWHERE.",
             "Exits with 0 once the cluster serves."
         })
 final class ResumeCommand implements Callable<Integer> {
@@ -33,22 +37,24 @@ final class ResumeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        List<String> listed = nodes.addresses("resume");
+        List<ListedNode> listed =
+                nodes.addresses("resume").stream().map(ListedNode::parse).toList();
+        List<String> addresses = listed.stream().map(ListedNode::reachedAt).toList();
         try (Admins admins = new Admins()) {
-            SeenNodes seen = SeenNodes.ofThisUser();
             BooleanSupplier serves = () -> {
-                Collection<NodeStatus> answers = admins.statuses(listed, false).values();
-                seen.note(answers);
-                return !answers.isEmpty() && Health.ask(admins, listed).isServing();
+                Map<String, NodeStatus> answers = admins.statuses(addresses, false);
+                listed.stream()
+                        .filter(node -> answers.containsKey(node.reachedAt()))
+                        .forEach(node -> node.requireSpelledAsIn(requireNonNull(answers.get(node.reachedAt()))));
+                return !answers.isEmpty() && Health.ask(admins, addresses).isServing();
             };
             if (!json && serves.getAsBoolean()) {
                 System.out.println("The cluster serves, and needs no order.");
                 return 0;
             }
-            boolean serving = new Resumption(admins, listed, false)
-                    .unless(seen::forgottenBy)
-                    .offerUntil(Duration.ofSeconds(waitSeconds), serves);
-            new StatusReport(Health.ask(admins, listed)).print(json);
+            boolean serving = new Resumption(admins, listed, false).offerUntil(Duration.ofSeconds(waitSeconds), serves);
+
+            new StatusReport(Health.ask(admins, addresses)).print(json);
             return serving ? 0 : 1;
         }
     }

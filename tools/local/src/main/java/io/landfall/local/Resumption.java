@@ -6,13 +6,11 @@ import io.landfall.api.NodeStatus;
 import io.landfall.api.ResumeRequest;
 import io.landfall.api.SeenStatus;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 
 /// Gives a cold start the operator's list of nodes. Each waiting member of the directory checks it for itself.
 public final class Resumption {
@@ -20,23 +18,18 @@ public final class Resumption {
     private static final Duration REFUSAL_STANDS_AFTER = Duration.ofSeconds(15);
 
     private final Admins admins;
+    private final List<ListedNode> nodes;
     private final List<String> addresses;
     private final boolean isNew;
     private Optional<String> refusal = Optional.empty();
     private long refusedSinceNanos;
-    private Function<Collection<NodeStatus>, Optional<String>> objection = _ -> Optional.empty();
 
     /// @param isNew whether the operator says that the cluster has never served
-    public Resumption(Admins admins, List<String> addresses, boolean isNew) {
+    public Resumption(Admins admins, List<ListedNode> nodes, boolean isNew) {
         this.admins = admins;
-        this.addresses = addresses.stream().distinct().toList();
+        this.nodes = nodes.stream().distinct().toList();
+        addresses = nodes.stream().map(ListedNode::reachedAt).distinct().toList();
         this.isNew = isNew;
-    }
-
-    /// Gives no order while this finds fault with what the nodes answer.
-    public Resumption unless(Function<Collection<NodeStatus>, Optional<String>> fault) {
-        objection = fault;
-        return this;
     }
 
     /// Gives the order to each node that waits for one now. Harmless at any time.
@@ -47,12 +40,7 @@ public final class Resumption {
         refusal = Optional.empty();
         if (!waiting.isEmpty()) {
             // What a node held before one of those runs began would prove nothing, so all are asked again.
-            Map<String, NodeStatus> answers = admins.statuses(addresses, false);
-            refusal = objection.apply(answers.values());
-            if (refusal.isPresent()) {
-                return;
-            }
-            ResumeRequest.Builder order = orderWith(answers);
+            ResumeRequest.Builder order = orderWith(admins.statuses(addresses, false));
             waiting.forEach((address, status) ->
                     give(address, order.setRun(status.getAwaitsOrderInRun()).build()));
         }
@@ -89,9 +77,9 @@ public final class Resumption {
 
     private ResumeRequest.Builder orderWith(Map<String, NodeStatus> answers) {
         ResumeRequest.Builder order = ResumeRequest.newBuilder().setIsNew(isNew);
-        for (String address : addresses) {
-            ResumeRequest.Listed.Builder listed = order.addNodesBuilder().setAddress(address);
-            if (answers.get(address) instanceof NodeStatus status) {
+        for (ListedNode node : nodes) {
+            ResumeRequest.Listed.Builder listed = order.addNodesBuilder().setAddress(node.address());
+            if (answers.get(node.reachedAt()) instanceof NodeStatus status) {
                 listed.setStatus(SeenStatus.of(status));
             }
         }

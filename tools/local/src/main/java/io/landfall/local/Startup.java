@@ -54,9 +54,10 @@ record Startup(ClusterFile file, NodeProcesses processes, Admins admins) {
         if (statuses.values().stream().allMatch(status -> status.getAwaitsOrderInRun() == 0)) {
             return Optional.empty();
         }
-        List<String> listed = file.read().members().stream()
+        List<ListedNode> listed = file.read().members().stream()
                 .map(LocalNode::api)
                 .filter(api -> !hasYetToJoin(api, statuses))
+                .map(ListedNode::parse)
                 .toList();
         if (!file.read().formed()) {
             // No node has been seen to serve, so this is still the first `up`.

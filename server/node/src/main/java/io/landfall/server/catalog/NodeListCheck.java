@@ -15,8 +15,9 @@ import java.util.stream.Stream;
 /// Compares the operator's list with the catalog's nodes that are not retired. Each must be listed and have answered,
 /// unless `proceed-without` has named it.
 ///
-/// A node that answers is known by its ID, so any address that reaches it will do, and it may be a retired one. A
-/// silent one is known only by its address in the catalog: any other might be that of a node which joined later.
+/// No two nodes ever have one API address, so an entry names a node. Whoever answers for it must be that node, which
+/// may
+/// be a retired one. Any other entry might be that of a node which joined later, whoever answers there now.
 record NodeListCheck(String founding, Catalog catalog, Set<Integer> named) {
     private static final int LONGEST_ADDRESS = 260;
 
@@ -59,9 +60,13 @@ record NodeListCheck(String founding, Catalog catalog, Set<Integer> named) {
             return Optional.of("knows of later changes, and has yet to pass them on");
         }
         int id = entry.getStatus().getSelf().getId();
-        return id >= 0 && id < catalog.nodes().size()
+        if (id < 0 || id >= catalog.nodes().size()) {
+            return Optional.of("is node " + id + ", which the cluster does not know");
+        }
+        String recorded = catalog.nodes().get(id).api();
+        return recorded.equals(entry.getAddress())
                 ? Optional.empty()
-                : Optional.of("is node " + id + ", which the cluster does not know");
+                : Optional.of("is node " + id + ", which the cluster knows as " + recorded);
     }
 
     private Optional<Catalog.Node> nodeAt(Listed entry) {

@@ -23,14 +23,19 @@ class NodeListCheckTest {
             .with(List.of(new Catalog.Node(5, "api5", "peer5", "", "", -1, Catalog.Node.State.RETIRED)));
 
     @Test
-    void aNodeMayBeListedByAnyAddressThatReachesIt() {
-        assertThat(differences(Set.of(), at("alias", node(4)), at("api4", node(4))))
-                .isEmpty();
+    void aNodeDoesNotAnswerForAnAddressThatMayBeALaterNodes() {
+        assertThat(differences(Set.of(), at("api4", node(4)))).isEmpty();
+        assertThat(differences(Set.of(), at("api6", node(4))))
+                .containsExactly("api6 is node 4, which the cluster knows as api4");
+        assertThat(differences(Set.of(), at("api4", node(4)), at("api6", node(5))))
+                .containsExactly("api6 is node 5, which the cluster knows as api5");
     }
 
     @Test
     void oneNodeAtTwoAddressesDoesNotStandForAnother() {
-        assertThat(differences(Set.of(), at("api4", node(3)))).containsExactly("node 4 at api4 is not on your list");
+        assertThat(differences(Set.of(), at("api4", node(3))))
+                .containsExactly(
+                        "api4 is node 3, which the cluster knows as api3", "node 4 at api4 is not on your list");
     }
 
     @Test
