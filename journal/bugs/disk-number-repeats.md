@@ -13,7 +13,8 @@ We did not widen the number, since a run is one `long` in every message, fence a
 
 **The same mistake elsewhere.** A disk that has outbid a copy of itself has several numbers. After damage it avoided only the last, so a member that was confirmed under another could miss its loss. It now avoids them all (`DiskNumberTest`).
 
-**What is left.** Where a birth names no run, peers still tell a change of disk by its number. A repeat there matters only if three disks are lost, neither survivor has recorded that the node took part, and its empty disk was rebooted more often than the last before it met them.
-Counting every new run as a change of disk would close that, but would stop groups for good that have lost only two.
+**Where a birth names no run,** peers told a change of disk by its number alone, and kept only the highest run. So an empty disk with the same number passed once it had been rebooted.
+Counting every new run as a change of disk would stop groups for good that have lost only two. Instead the fences keep every run of a node that was never confirmed, up to 32, and the node must know each as its own.
+That costs 9 bytes for each, until the node is confirmed. Runs that an earlier format had already dropped stay unknown.
 
-**Test.** `OldDiskRuleTest.anEmptyDiskThatDrawsTheNumberOfTheFoundersDiskHasStillLostData`.
+**Test.** `OldDiskRuleTest.anEmptyDiskThatDrawsTheNumberOfTheFoundersDiskHasStillLostData`, and `UnnamedFounderTest`.

@@ -34,7 +34,7 @@ public final class NodeIncarnation {
     /// @param earlier the latest runs that it has had since then, before this one
     public record Saved(long run, List<Integer> disks, List<Long> earlier) {
         static final Saved NOTHING = new Saved(NONE, List.of(), List.of());
-        private static final int MOST_EARLIER = 32;
+        static final int MOST_EARLIER = 32;
 
         static Saved read(RecordKind kind, ByteBuf in) {
             long run = in.readLong();
