@@ -23,4 +23,4 @@ The command then ends with that message. A session is checked only as it opens, 
 
 **Cost.** One optional header for each session or administrative call. Nodes of earlier builds ignore it.
 
-**What it does not cover.** A copy of the folder has the same ID, so a running command takes it for its own cluster, restarted. `--cluster` and the clients name addresses, and reach whatever is there unless they use TLS or `Credentials.onlyFor`.
+**What it does not cover.** `--cluster` and the clients name addresses, and reach whatever is there unless they use TLS or `Credentials.onlyFor`.

@@ -119,7 +119,7 @@ final class ClusterCommand {
             }
             cluster.up();
             if (plan != null) {
-                Admins admins = new Admins(() -> cluster.credentials().onlyFor(cluster.id()));
+                Admins admins = new Admins(() -> cluster.confine(cluster.credentials()));
                 String result = RestoreOptions.restore(
                         plan, admins, cluster.addresses(), CATCH_UP_WAIT, folder.dir.resolve("undone.jsonl"));
                 (folder.json ? System.err : System.out).println(result);

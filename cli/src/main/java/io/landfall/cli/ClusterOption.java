@@ -33,7 +33,7 @@ final class ClusterOption {
         try (LocalCluster cluster = LocalCluster.open(dir);
                 Admins admins = new Admins()) {
             cluster.requireOwnNodes(admins);
-            Credentials.setDefaults(Credentials.defaults().onlyFor(cluster.id()));
+            Credentials.setDefaults(cluster.confine(Credentials.defaults()));
             return cluster.addresses();
         }
     }

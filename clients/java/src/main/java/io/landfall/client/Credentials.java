@@ -22,6 +22,8 @@ import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
@@ -39,15 +41,15 @@ public final class Credentials {
     private static volatile @Nullable Credentials chosen;
 
     private final Supplier<ChannelCredentials> channel;
-    private final @Nullable String cluster;
+    private final Map<String, String> headers;
 
     private Credentials(Supplier<ChannelCredentials> channel) {
-        this(channel, null);
+        this(channel, Map.of());
     }
 
-    private Credentials(Supplier<ChannelCredentials> channel, @Nullable String cluster) {
+    private Credentials(Supplier<ChannelCredentials> channel, Map<String, String> headers) {
         this.channel = channel;
-        this.cluster = cluster;
+        this.headers = headers;
     }
 
     /** No TLS and no token, as a local cluster expects. */
@@ -104,7 +106,22 @@ public final class Credentials {
      * @param cluster the cluster's ID, as a node's status gives it
      */
     public Credentials onlyFor(String cluster) {
-        return new Credentials(channel, cluster);
+        return with(ClusterHeader.NAME, cluster);
+    }
+
+    /**
+     * The same, but the nodes of a copy of a local cluster refuse them.
+     *
+     * @param digest see {@link ClusterHeader#FOLDER}
+     */
+    public Credentials onlyForFolder(String digest) {
+        return with(ClusterHeader.FOLDER, digest);
+    }
+
+    private Credentials with(String header, String value) {
+        Map<String, String> more = new HashMap<>(headers);
+        more.put(header, value);
+        return new Credentials(channel, more);
     }
 
     /** For calling a node at {@code HOST:PORT} through a generated stub. */
@@ -117,12 +134,12 @@ public final class Credentials {
         String path = address.replace("%", "%25").replace("[", "%5B").replace("]", "%5D");
         NettyChannelBuilder builder =
                 NettyChannelBuilder.forTarget("dns:///" + path, channel.get()).proxyDetector(target -> null);
-        if (cluster == null) {
+        if (headers.isEmpty()) {
             return builder;
         }
-        Metadata headers = new Metadata();
-        headers.put(Metadata.Key.of(ClusterHeader.NAME, Metadata.ASCII_STRING_MARSHALLER), cluster);
-        return builder.intercept(MetadataUtils.newAttachHeadersInterceptor(headers));
+        Metadata attached = new Metadata();
+        headers.forEach((name, value) -> attached.put(Metadata.Key.of(name, Metadata.ASCII_STRING_MARSHALLER), value));
+        return builder.intercept(MetadataUtils.newAttachHeadersInterceptor(attached));
     }
 
     /** What is wrong with the credentials, if that is why a call ended. Trying again will not mend it. */

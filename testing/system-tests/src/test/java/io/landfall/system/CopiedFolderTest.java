@@ -13,7 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 /// A copy of a local cluster's folder has the same ID and ports.
 class CopiedFolderTest {
     @Test
-    void knownIssueARunningCommandGoesOnWithTheCopy(@TempDir Path dir, @TempDir Path copied) throws IOException {
+    void aRunningCommandDoesNotGoOnWithTheCopy(@TempDir Path dir, @TempDir Path copied) throws IOException {
         LocalCluster original = LocalCluster.up(dir, TestCluster.settings(5));
         try (Landfall client = Landfall.connect(original.addresses()).withDeadline(Await.LIMIT)) {
             client.createCollection("orders");
@@ -35,9 +35,8 @@ class CopiedFolderTest {
                     NodeLogs.collectAndDestroy(copy);
                 }
 
-                KnownIssue.stillBreaks(
-                        "A copy of a local cluster's folder",
-                        () -> assertThat(follower.outputSoFar()).doesNotContain("of-the-copy"));
+                assertThat(follower.outputSoFar()).doesNotContain("of-the-copy");
+                assertThat(follower.errorsSoFar()).contains("a copy of yours");
             }
         } finally {
             NodeLogs.collectAndDestroy(original);

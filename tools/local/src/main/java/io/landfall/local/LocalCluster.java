@@ -27,7 +27,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Path dir;
     private final ClusterFile file;
     private final NodeProcesses processes;
-    private final Admins admins = new Admins(() -> credentials().onlyFor(id()));
+    private final Admins admins = new Admins(() -> confine(credentials()));
     private final Startup startup;
     private final Set<Integer> spoiled = ConcurrentHashMap.newKeySet();
 
@@ -378,6 +378,11 @@ public final class LocalCluster implements AutoCloseable {
         return isSecured()
                 ? Credentials.fromFiles(authority.resolve("ca.crt"), authority.resolve("admin.token"))
                 : Credentials.none();
+    }
+
+    /// The same credentials, for the nodes of this cluster in this folder alone.
+    public Credentials confine(Credentials credentials) {
+        return credentials.onlyFor(id()).onlyForFolder(processes.folderDigest());
     }
 
     public LocalSettings settings() {

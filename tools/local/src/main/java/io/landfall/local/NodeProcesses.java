@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
+import io.landfall.api.ClusterHeader;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -55,11 +57,13 @@ final class NodeProcesses {
             options.addAll(List.of("--zone", "zone-" + node.index() % settings.zones()));
         }
         options.addAll(settings.nodeOptions());
-        return launch(
-                node,
-                NodeJvm.onThisMachine(Math.max(settings.jvms(), settings.nodes())),
-                settings.jvmOptions(),
-                options);
+        List<String> jvmOptions = new ArrayList<>(settings.jvmOptions());
+        jvmOptions.add("-D" + ClusterHeader.FOLDER_PROPERTY + "=" + folderDigest());
+        return launch(node, NodeJvm.onThisMachine(Math.max(settings.jvms(), settings.nodes())), jvmOptions, options);
+    }
+
+    String folderDigest() {
+        return UUID.nameUUIDFromBytes(dir.toString().getBytes(UTF_8)).toString();
     }
 
     long launch(LocalNode node, NodeJvm jvm, List<String> jvmOptions, List<String> nodeOptions) {

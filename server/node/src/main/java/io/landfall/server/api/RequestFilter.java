@@ -159,6 +159,7 @@ final class RequestFilter implements DecoratingHttpServiceFunction {
                 admit(context, request.headers());
             }
             requireMeantForThisCluster(request.headers());
+            requireMeantForThisFolder(request.headers());
         } catch (ApiException refusal) {
             ConnectionAccounting.discardBody(request);
             return refuse(refusal.toFailure(), context, request.headers());
@@ -181,6 +182,16 @@ final class RequestFilter implements DecoratingHttpServiceFunction {
             throw new ApiException(
                     Status.Code.PERMISSION_DENIED,
                     "this node belongs to another cluster than the one you meant: stop it, and start yours again");
+        }
+    }
+
+    /// A node that was started by hand is of no folder.
+    private static void requireMeantForThisFolder(RequestHeaders headers) {
+        String meant = headers.get(ClusterHeader.FOLDER);
+        if (meant != null && !meant.equals(System.getProperty(ClusterHeader.FOLDER_PROPERTY, meant))) {
+            throw new ApiException(
+                    Status.Code.PERMISSION_DENIED,
+                    "this node belongs to another cluster's folder, or to a copy of yours: stop it, and start yours again");
         }
     }
 
