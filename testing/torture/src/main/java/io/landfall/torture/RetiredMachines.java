@@ -2,16 +2,21 @@ package io.landfall.torture;
 
 import io.landfall.api.NodeStatus;
 import io.landfall.checker.Findings;
+import io.landfall.local.FreePorts;
 import io.landfall.local.LocalCluster;
 import io.landfall.local.LocalNode;
+import io.landfall.local.LocalSettings;
 import io.landfall.torture.TortureNemesis.Fault;
+import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /// The machines of nodes that were drained or replaced. Somebody switches them on again, and they stay on through the
 /// next faults. Clients with an old list of addresses ask them too, so their answers are judged like any other.
@@ -27,6 +32,7 @@ final class RetiredMachines {
 
     private final Set<Integer> running = new TreeSet<>();
     private final Set<Integer> emptied = new HashSet<>();
+    private final Queue<Integer> unusedPorts = new ArrayDeque<>();
 
     RetiredMachines(Run run, LocalCluster cluster) {
         this.run = run;
@@ -45,7 +51,7 @@ final class RetiredMachines {
         connectClients();
     }
 
-    /// Takes a machine out of retirement, stopped and with an empty disk.
+    /// Takes a machine out of retirement, stopped, with an empty disk and a new port for its API.
     Optional<Integer> takeOneEmpty(RandomGenerator random) {
         if (all.isEmpty()) {
             return Optional.empty();
@@ -57,7 +63,16 @@ final class RetiredMachines {
         connectClients();
         cluster.kill(machine);
         cluster.wipe(machine);
+        cluster.changeApiPort(machine, unusedPort());
         return Optional.of(machine);
+    }
+
+    private int unusedPort() {
+        if (unusedPorts.isEmpty()) {
+            int first = FreePorts.base();
+            IntStream.range(first, first + LocalSettings.PEER_OFFSET).forEach(unusedPorts::add);
+        }
+        return unusedPorts.remove();
     }
 
     /// Points the clients at the members and at the retired machines that are on, and the watch at the members alone.

@@ -129,6 +129,8 @@ public final class LocalCluster implements AutoCloseable {
                 return content;
             }
             LocalNode node = file.describe(index, content.settings()).withId(old.id());
+            boolean wasADuplicate = !old.peer().equals(node.peer());
+            node = wasADuplicate ? node : node.withApi(old.api());
             FreePorts.require(node);
             LocalSettings settings = content.settings().withNodeOptions(options.toArray(String[]::new));
             node = node.withPid(processes.launch(node, content.cluster(), settings));
@@ -143,6 +145,12 @@ public final class LocalCluster implements AutoCloseable {
                 .nodes()
                 .getLast()
                 .index();
+    }
+
+    /// Lets a retired machine join anew, which it cannot do at an API address that the cluster has had.
+    public void changeApiPort(int index, int port) {
+        requireStopped(index);
+        file.update(content -> content.with(content.node(index).withApi("127.0.0.1:" + port)));
     }
 
     /// Counts a spare or retired node among the [#members], and notes the ID that it now has. It must be running.

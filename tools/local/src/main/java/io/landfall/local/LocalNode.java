@@ -39,6 +39,10 @@ public record LocalNode(
         return new LocalNode(index, pid, other.api, other.peer, data, log, id, retired);
     }
 
+    LocalNode withApi(String newApi) {
+        return new LocalNode(index, pid, newApi, peer, data, log, id, retired);
+    }
+
     LocalNode asRetired() {
         return new LocalNode(index, pid, api, peer, data, log, id, true);
     }

@@ -304,8 +304,8 @@ public final class Catalog {
     private final Map<Integer, Ordered> drainOrders = new HashMap<>();
     private final Set<Replaced> replacements = new HashSet<>();
     private final Map<Integer, Integer> heaps = new HashMap<>();
-    /// Every peer address that has been on record, with the nodes that have had it.
-    private final Map<String, List<Integer>> peerOwners = new HashMap<>();
+    private final AddressOwners peerOwners = new AddressOwners();
+    private final AddressOwners apiOwners = new AddressOwners();
 
     private final Set<Integer> unsettled = new TreeSet<>();
     private Retention retention = Retention.EVERYTHING;
@@ -332,6 +332,7 @@ public final class Catalog {
         Catalog first = new Catalog(ledgerShards, 0, catalog.nodes, catalog.groups, catalog.collections);
         founders.forEach(node -> first.runs.put(node.id, runOf.applyAsLong(node.id)));
         first.peerOwners.putAll(catalog.peerOwners);
+        first.apiOwners.putAll(catalog.apiOwners);
         return first;
     }
 
@@ -359,6 +360,7 @@ public final class Catalog {
         next.drainOrders.putAll(drainOrders);
         next.replacements.addAll(replacements);
         next.heaps.putAll(heaps);
+        next.apiOwners.putAll(apiOwners);
         next.peerOwners.putAll(peerOwners);
         next.unsettled.addAll(unsettled);
         int made = version;
@@ -383,12 +385,8 @@ public final class Catalog {
                 case Revocation revocation -> next.revokedTokens.add(revocation.tokenId);
                 case Node node -> {
                     set(next.nodes, node.id, node);
-                    next.peerOwners.merge(
-                            node.peer,
-                            List.of(node.id),
-                            (before, now) -> Stream.concat(before.stream(), now.stream())
-                                    .distinct()
-                                    .toList());
+                    next.peerOwners.add(node.peer, node.id);
+                    next.apiOwners.add(node.api, node.id);
                 }
                 case Term _, Missed _ -> {}
                 case Homes homes -> {
@@ -464,13 +462,31 @@ public final class Catalog {
         return mayStay ? Optional.empty() : otherOwner(node, peer);
     }
 
+    /// The node that has or once had that API address. No other node may ever take it: the operator's list tells nodes
+    /// apart only by it, and a true list must not fit a cluster of former nodes.
+    Optional<Node> ownerOfApi(String api) {
+        return apiOwners.of(api).map(nodes::get).findFirst();
+    }
+
+    /// The same as [#rivalForPeer], for an API address.
+    public Optional<Node> rivalForApi(int node, String api) {
+        boolean mayStay = node >= nodes.size() || (nodes.get(node).api.equals(api) && !isDueToMove(node));
+        return mayStay ? Optional.empty() : otherOwnerOfApi(node, api);
+    }
+
+    private Optional<Node> otherOwnerOfApi(int node, String api) {
+        return apiOwners.of(api).filter(owner -> owner != node).map(nodes::get).findFirst();
+    }
+
     private boolean isDueToMove(int node) {
         return isAtAnothersAddress(nodes.get(node))
                 && nodes.stream().filter(this::isAtAnothersAddress).limit(2).anyMatch(due -> due.id == node);
     }
 
     private boolean isAtAnothersAddress(Node node) {
-        return !node.retired() && otherOwner(node.id, node.peer).isPresent();
+        return !node.retired()
+                && (otherOwner(node.id, node.peer).isPresent()
+                        || otherOwnerOfApi(node.id, node.api).isPresent());
     }
 
     private Optional<Node> otherOwner(int node, String peer) {
@@ -478,7 +494,7 @@ public final class Catalog {
     }
 
     private Stream<Node> ownersOfPeer(String peer) {
-        return peerOwners.getOrDefault(peer, List.of()).stream().map(nodes::get).filter(node -> !node.retired());
+        return peerOwners.of(peer).map(nodes::get).filter(node -> !node.retired());
     }
 
     public List<Group> groups() {

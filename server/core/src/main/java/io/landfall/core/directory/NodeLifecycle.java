@@ -29,6 +29,9 @@ final class NodeLifecycle {
         if (scheduler.catalog().ownerOfPeer(fresh.peer()).orElse(null) instanceof Node owner) {
             return formerAddressOf(owner);
         }
+        if (scheduler.catalog().ownerOfApi(fresh.api()).orElse(null) instanceof Node owner) {
+            return formerApiOf(owner);
+        }
         if (nodes().size() >= MAX_NODES) {
             return invalid("this cluster has had " + MAX_NODES + " nodes, which is the most that it can");
         }
@@ -43,7 +46,8 @@ final class NodeLifecycle {
         if (known != null
                 && !known.retired()
                 && !known.equals(known.at(api, peer))
-                && scheduler.catalog().rivalForPeer(id, peer).isEmpty()) {
+                && scheduler.catalog().rivalForPeer(id, peer).isEmpty()
+                && scheduler.catalog().rivalForApi(id, api).isEmpty()) {
             scheduler.change(List.of(known.at(api, peer)));
         }
     }
@@ -126,6 +130,9 @@ final class NodeLifecycle {
         if (scheduler.catalog().ownerOfPeer(request.fresh().peer()).orElse(null) instanceof Node owner) {
             return formerAddressOf(owner);
         }
+        if (scheduler.catalog().ownerOfApi(request.fresh().api()).orElse(null) instanceof Node owner) {
+            return formerApiOf(owner);
+        }
         if (request.knownVersion()
                 < scheduler.catalog().lastDrainOrder(dead.id()).version()) {
             return outdated("the drain of node " + dead.id());
@@ -158,6 +165,11 @@ final class NodeLifecycle {
     private static ToGateway formerAddressOf(Node owner) {
         return invalid("node " + owner.id() + " once had that peer address, and keeps it until it is retired;"
                 + " give the new node another --peer, such as another port");
+    }
+
+    private static ToGateway formerApiOf(Node owner) {
+        return invalid("node " + owner.id() + " once had that API address, so its old disk could pass for the new node"
+                + " after a power cut; give the new node another --api, such as another port");
     }
 
     private static ToGateway unknown(int node) {

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/// Histories in which an earlier build let a peer address change hands.
+/// Histories in which an earlier build let an address change hands.
 class PeerAddressesTest {
     private Catalog catalog = Catalog.founded(
             IntStream.range(0, 5)
@@ -49,6 +49,22 @@ class PeerAddressesTest {
 
         move(0, "fresh");
         assertThat(mustLeave()).containsExactly(1, 2);
+    }
+
+    @Test
+    void nodesThatJoinedAtRetiredNodesApiAddressesLeaveThemTwoAtATime() {
+        for (int old = 0; old < 3; old++) {
+            retire(old);
+            catalog = catalog.with(List.of(new Node(5 + old, "api" + old, "peer" + old, "", "")));
+        }
+        assertThat(catalog.rivalForApi(5, "api0")).map(Node::id).hasValue(0);
+        assertThat(catalog.rivalForApi(6, "api1")).isPresent();
+        assertThat(catalog.rivalForApi(7, "api2")).isEmpty();
+
+        catalog = catalog.with(List.of(catalog.nodes().get(5).at("fresh", "peer0")));
+        assertThat(catalog.rivalForApi(5, "fresh")).isEmpty();
+        assertThat(catalog.rivalForApi(7, "api2")).isPresent();
+        assertThat(mustLeave()).isEmpty();
     }
 
     private List<Integer> mustLeave() {

@@ -290,6 +290,12 @@ public final class CatalogCache {
                                     owner.id(),
                                     recorded.equals(peer) ? "" : "--peer " + recorded + ", or with "));
         }
+        String api = platform.self().getApi();
+        if (catalog.rivalForApi(self, api).orElse(null) instanceof Catalog.Node owner) {
+            throw Halt.andStayDown(
+                    "it is node %d, and %s is or was the API address of node %d, so a list of nodes could not tell them apart. Keep the data folder, and start it with an --api that no other node has had, such as another port"
+                            .formatted(self, api, owner.id()));
+        }
     }
 
     /// The directory names this run in births, so it hears of it only once the disk has recorded it, and then at once.
