@@ -107,6 +107,16 @@ class SeveralCellsTest {
         writes.forEach(write -> write.assertServed(client));
     }
 
+    @Test
+    void resumeDoesNotSayThatAClusterServesWhileTheDirectorysCellIsOff() {
+        directory.forEach(nodes::kill);
+
+        Command.Result resume = landfall("resume", cluster.addresses(), "--wait", 0);
+
+        assertThat(resume.exit()).as(resume.out()).isEqualTo(1);
+        assertThat(resume.out()).contains("UNREACHABLE");
+    }
+
     /// An outcome names collections that the empty node does not know, so it fetches the catalog on the loop of that
     /// ledger shard. With the directory frozen, such fetches pile up on every loop and are then answered at once.
     private static void pester(int node, List<ConfirmedWrite> writes, Duration time) {
