@@ -48,7 +48,7 @@ The gate, since it saves writes that kept witnesses lose. It comes in three step
 | Is an equal list enough? | No. Each node must answer, and the probe hears each that holds a member of the directory | The directory can move with no node joining or leaving. And copies of the catalog are saved up to 5 s late, so they may not show it. The model catches both |
 | May one or two nodes be silent? | Only if they are named | With a single move, the one silent node can be the only sound holder of a write |
 | Who checks? | Each waiting member. The command only gathers the answers | In the command, the API would be a bare confirmation, and the simulator would not run the check |
-| Addresses or IDs? | A node that answers is known by its ID | Inventories and nodes often spell an address differently, and nodes may come back at new ones |
+| Addresses or IDs? | Addresses, of which none is ever used again | Inventories hold no IDs. Knowing a node by the ID that it answers with [let old disks stand in for their successors](bugs/list-of-reused-addresses.md) |
 | Does `status` fill in the list? | No | It would be pasted, and a former cluster prints its own |
 | Does `proceed-without` need a list? | It uses `--cluster` and the nodes that `status` lists, under the same check | Runbooks that only name a node must keep working. With one address it cannot see newer nodes that are silent, so it is for people and not for timers |
 | Five empty logs? | Only `init` gives that order, and gives no other | The timer's list is true of five early copies. And an `init` in a start script lists the founders for ever |

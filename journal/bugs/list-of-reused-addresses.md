@@ -1,15 +1,21 @@
 # A true list started a former cluster at reused addresses
 
-**Who found it.** A tester of `resume`, on real nodes.
+**Who found it.** A tester of `resume`, on real nodes. Another broke the first fix.
 
 **How it showed.** Three nodes were drained, and three joined at their addresses. After a power cut the retired machines came up from old copies in their place, beside two empty disks. `resume` passed, and a confirmed write was lost.
 
 **Cause.** The list holds addresses, and the argument for it is about nodes. So is the model.
 
-**Fix.** Each run of `resume` notes on its own machine which IDs the cluster has given out, and gives no order to nodes that know of fewer. IDs in the list would burden every inventory, and forbidding reuse would break the manual's way to replace a machine.
+**Fix.** No node ever gets an API address that another has had, and whoever answers for an entry must be the node that the catalog has at that address. A later node's entry is then one that no former cluster knows, whatever runs there.
 
-**Cost.** `resume` needs a folder that it can write to.
+| Other ways | Why not |
+| --- | --- |
+| `resume` notes which IDs it has seen. This was the first fix | There is no note unless it ran since the join, on that machine and in that folder. A typed command passed where the timer had just refused |
+| An ID in the list where an address was reused | The former cluster does not know of the reuse, so it cannot ask for one |
+| IDs in every list | An operator who has none at a power cut copies them from `status`, and a former cluster prints its own |
+| Keep the directory off reused addresses | The zones can force it onto one |
 
-**Still open.** With no earlier run there is no note, and local clusters keep none. Forbidding the reuse of API addresses would close that.
+**Cost.** A machine that joins anew needs another API port, and a node that an earlier build let reuse an address stops until it has one. A list must spell each node as its `--api` does.
+A node whose `--api` changes during a power cut needs a person, who writes `OLD=NEW`. `proceed-without` still takes any address that reaches a node.
 
-**Test.** `SeenNodesTest`.
+**Tests.** `ReusedAddressesTest`, `NodeListCheckTest`, `PeerAddressesTest`, `ColdStartTest`.
