@@ -5,7 +5,6 @@ import io.landfall.checker.Findings;
 import io.landfall.local.FreePorts;
 import io.landfall.local.LocalCluster;
 import io.landfall.local.LocalNode;
-import io.landfall.local.LocalSettings;
 import io.landfall.torture.TortureNemesis.Fault;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -23,6 +22,8 @@ import java.util.stream.IntStream;
 final class RetiredMachines {
     /// Twice a group, so that they could form one even after the groups have moved a few times.
     private static final int MOST_RUNNING = 10;
+
+    private static final int API_PORTS_IN_A_RANGE = 99;
 
     private final Run run;
     private final LocalCluster cluster;
@@ -70,7 +71,7 @@ final class RetiredMachines {
     private int unusedPort() {
         if (unusedPorts.isEmpty()) {
             int first = FreePorts.base();
-            IntStream.range(first, first + LocalSettings.PEER_OFFSET).forEach(unusedPorts::add);
+            IntStream.range(first, first + API_PORTS_IN_A_RANGE).forEach(unusedPorts::add);
         }
         return unusedPorts.remove();
     }
