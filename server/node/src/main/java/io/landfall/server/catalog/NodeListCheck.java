@@ -16,8 +16,7 @@ import java.util.stream.Stream;
 /// unless `proceed-without` has named it.
 ///
 /// No two nodes ever have one API address, so an entry names a node. Whoever answers for it must be that node, which
-/// may
-/// be a retired one. Any other entry might be that of a node which joined later, whoever answers there now.
+/// may be a retired one. Any other entry might be that of a node which joined later, whoever answers there now.
 record NodeListCheck(String founding, Catalog catalog, Set<Integer> named) {
     private static final int LONGEST_ADDRESS = 260;
 
