@@ -129,6 +129,11 @@ test("a function's own error about another request does not hide that its name h
   assert.equal((await landfall.transact("b", () => Promise.reject(inner))).id, "b");
 });
 
+test("the fate of a hidden lost repair is refused", async (t) => {
+  const landfall = await clientOf(t, () => ({ failure: { code: status.PERMISSION_DENIED, fate: { state: "LOST" } } }));
+  await assert.rejects(landfall.fate("b~repair"), { code: status.PERMISSION_DENIED });
+});
+
 test("a token function that never answers keeps no call past its deadline", async (t) => {
   // Without a token it never connects.
   const landfall = new Landfall("127.0.0.1:0", { token: () => new Promise(() => {}), deadlineMs: 100 });

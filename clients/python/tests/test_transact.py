@@ -28,6 +28,13 @@ class TransactTest(unittest.TestCase):
         self.landfall = Landfall(self.node.address)
         self.addCleanup(self.landfall.close)
 
+    def test_the_fate_of_a_hidden_lost_repair_is_refused(self):
+        hidden = {"failure": {"code": Code.PERMISSION_DENIED, "fate": {"state": "LOST"}}}
+        self.node.script = lambda call: hidden if call.HasField("lookup") else sound(call)
+        with self.assertRaises(LandfallError) as refusal:
+            self.landfall.fate("b~repair")
+        self.assertIs(refusal.exception.code, Code.PERMISSION_DENIED)
+
     def test_whatever_protobuf_would_store_as_something_else_is_an_error(self):
         async def awaited(tx):
             tx.put("c", "k", 1)

@@ -53,11 +53,16 @@ class Ledger:
                 return None
             raise
 
-    async def fate(self, name: str, deadline: float) -> pb.Fate | None:
-        """An ID may be unknown, or even have expired, while another attempt holds its name."""
+    async def fate(self, name: str, deadline: float, *, past_hidden_loss: bool = False) -> pb.Fate | None:
+        """An ID may be unknown, or even have expired, while another attempt holds its name.
+
+        `past_hidden_loss` also takes the fate that comes with the refusal to show a lost repair.
+        """
         try:
             asked = await self._lookup(name, deadline)
         except LandfallError as error:
+            if error.code is Code.PERMISSION_DENIED and not past_hidden_loss:
+                raise
             if not error.other_request and error.proto.HasField("fate"):
                 return error.proto.fate
             if error.code is Code.NOT_FOUND:

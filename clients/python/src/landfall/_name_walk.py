@@ -102,7 +102,7 @@ class NameWalk:
             raise failure
         while True:
             try:
-                fate = await self._ledger.fate(self._name, self._deadline)
+                fate = await self._ledger.fate(self._name, self._deadline, past_hidden_loss=True)
             except LandfallError as why:
                 if is_passing(why):
                     message = f"This call failed ({failure!r}), but an earlier one may have landed. {why.message}"

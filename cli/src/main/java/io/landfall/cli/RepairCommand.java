@@ -80,12 +80,20 @@ final class RepairCommand extends OutcomeReport implements Callable<Integer> {
 
     /// An old partial expires as soon as it is closed, but its repair's outcome is kept.
     private Outcome repairOfExpired(Landfall landfall) {
-        return landfall.fate(id.replaceFirst("~[0-9]+$", "") + "~repair")
+        return fateOfRepair(landfall)
                 .filter(Fate::landed)
                 .flatMap(Fate::outcome)
                 .flatMap(landed -> earlier(landfall, landed.id()))
                 .orElseThrow(() -> new IllegalStateException(
                         "'" + id + "' has expired, so it is no open partial, and needs no repair"));
+    }
+
+    private Optional<Fate> fateOfRepair(Landfall landfall) {
+        try {
+            return landfall.fate(id.replaceFirst("~[0-9]+$", "") + "~repair");
+        } catch (LandfallException e) {
+            return Optional.of(e.fate().orElseThrow(() -> e)); // The token may not see its lost first attempt.
+        }
     }
 
     /// Empty if the ID belongs to someone else's attempt, which was lost. Unlike the client's `repair`, this submits
@@ -96,7 +104,7 @@ final class RepairCommand extends OutcomeReport implements Callable<Integer> {
                 return earlier(landfall, repair.getId());
             }
             Outcome outcome = landfall.submit(repair);
-            return outcome instanceof Outcome.Lost lost && lost.reason() == Reason.OTHER_ATTEMPT
+            return outcome instanceof Outcome.Lost lost && !lost.otherAttempt().isEmpty()
                     ? earlier(landfall, lost.otherAttempt())
                     : Optional.of(outcome);
         } catch (LandfallException e) {

@@ -83,6 +83,15 @@ record Ledger(Cluster cluster, int callId, String fingerprint) {
     }
 
     CompletableFuture<Optional<Fate>> fate(String name, long deadline) {
+        return lookup(
+                name,
+                deadline,
+                Outcome::fate,
+                refusal -> refusal.code() == Status.Code.PERMISSION_DENIED ? Optional.empty() : refusal.fate());
+    }
+
+    /** Also takes the fate that comes with the refusal to show a lost repair. */
+    CompletableFuture<Optional<Fate>> fatePastHiddenLoss(String name, long deadline) {
         return lookup(name, deadline, Outcome::fate, LandfallException::fate);
     }
 

@@ -210,7 +210,7 @@ final class NameWalk {
             fail(failure);
             return;
         }
-        then(ledger.fate(name, deadline), (fate, error) -> {
+        then(ledger.fatePastHiddenLoss(name, deadline), (fate, error) -> {
             if (error != null) {
                 onFateUnknown(failure, error);
             } else if (fate.isPresent() && !fate.get().answer().getFinalLoss().isEmpty()) {

@@ -527,6 +527,17 @@ class LandfallTest {
     }
 
     @Test
+    void theFateOfAHiddenLostRepairIsRefused() {
+        Answer.Builder hidden = failure(Code.PERMISSION_DENIED);
+        hidden.getFailureBuilder().getFateBuilder().setState(State.LOST).setUnlisted(1);
+        answer(hidden);
+        assertThatExceptionOfType(LandfallException.class)
+                .isThrownBy(() -> connect().fate("b~repair"))
+                .extracting(LandfallException::code)
+                .isEqualTo(Code.PERMISSION_DENIED);
+    }
+
+    @Test
     void givingUpReportsAnEarlierSubmitThatWasStillOnItsWay() {
         answer(outcome("b~2", PENDING), outcome("b~2", COMMITTED));
         assertCommitted(connect().transact("b", LandfallTest::soldOut), "b~2");

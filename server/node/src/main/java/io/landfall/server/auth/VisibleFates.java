@@ -49,6 +49,7 @@ final class VisibleFates {
     private Fate narrow(Outcome.Builder outcome) {
         Fate fate = narrow(outcome.getFate());
         if (fate.getState() == Fate.State.WITHHELD) {
+            outcome.clearOtherAttempt();
             RetryAdvice.give(outcome, fate);
         }
         outcome.setFate(fate);

@@ -46,6 +46,23 @@ class VisibleFatesTest {
     }
 
     @Test
+    void aHiddenAttemptThatStoodInTheWayIsNotNamed() {
+        Answer.Builder answer = Answer.newBuilder();
+        answer.getOutcomeBuilder()
+                .setId("pay")
+                .setOutcome(Outcome.Kind.LOST)
+                .setReason(Reason.OTHER_ATTEMPT)
+                .setOtherAttempt("pay~2")
+                .getFateBuilder()
+                .setState(Fate.State.COMMITTED)
+                .setOutcome(Outcome.newBuilder().setId("pay~2"));
+
+        Answer seen = new VisibleFates(_ -> false, "mine"::equals).narrow(answer.build());
+
+        assertThat(seen.toString()).contains("WITHHELD").doesNotContain("pay~2");
+    }
+
+    @Test
     void anyOtherHiddenLossIsOnlyCounted() {
         Outcome seen = firstAttempt("pay", Reason.BUSY, "secret");
 
