@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Test.** `VisibleFatesTest.aHiddenAttemptThatStoodInTheWayIsNotNamed`.
+The audit's `one-outcome` required the field in every sighting. Beside a withheld fate, it now requires its absence.

@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 
 from judging.promise import expect, promise
-from judging.record import NO_REVISION, Transaction, content_of, name_of, revision_of, value_of
+from judging.record import NO_REVISION, Transaction, content_of, is_withheld, name_of, revision_of, value_of
 from judging.serial import Rivals
 
 RETRYABLE = {"STALE", "EXISTS", "BUSY", "OVERTAKEN", "TIMED_OUT", "INTERRUPTED", "RESOLVED"}
@@ -30,6 +30,8 @@ def one_outcome(record):
     for tx in record.ended():
         for line, outcome in tx.finals:
             due = without_revisions(tx.outcome) if outcome.get("withoutRevisions") else tx.outcome
+            if is_withheld(outcome):
+                due = {field: value for field, value in due.items() if field != "otherAttempt"}
             yield expect("time" in outcome and lasting(outcome) == lasting(due), f"{tx.id} has two outcomes",
                          tx.finals[0][0], line)
 

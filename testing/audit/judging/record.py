@@ -64,6 +64,10 @@ def fate_in(line):
     return answer.get("first", answer).get("fate", {})
 
 
+def is_withheld(outcome):
+    return outcome.get("fate", {}).get("state") == "WITHHELD"
+
+
 def outcomes_in(line):
     """Every outcome that a line shows, through whichever call."""
     if line.get("streamed") == "partial":
@@ -90,9 +94,9 @@ class Transaction:
     def conclude(self):
         self.finals = sorted(((line, outcome) for line, outcome in self.shown if outcome["outcome"] in FINAL),
                              key=lambda shown: end_of(shown[0]))
-        # An atomic commit's first answer lacks the revisions that a later one has.
-        self.outcome = min((outcome for _, outcome in self.finals), key=lambda outcome: "withoutRevisions" in outcome,
-                           default={})
+        # An atomic commit's first answer lacks the revisions that a later one has. A withheld fate hides `otherAttempt`.
+        self.outcome = min((outcome for _, outcome in self.finals), default={},
+                           key=lambda outcome: ("withoutRevisions" in outcome, is_withheld(outcome)))
         self.kind = self.outcome.get("outcome")
         self.sent = min((line["start"] for line in self.submits), default=math.inf)
         self.known = end_of(self.finals[0][0]) if self.finals else math.inf
