@@ -16,4 +16,5 @@
 | A restart | It counted the bound from where the last checkpoint ended, so a second hung flush doubled the log | Count from the oldest entry after a base | `aRestartAfterACheckpointThatHungGivesTheLogNoMoreRoom` |
 | Elections | A stalled node with a full log elected a leader that could not commit without it | It gives no vote | `aStalledNodeWhoseLogIsFullElectsNoLeaderThatWouldNeedItsEntries` |
 | A failed second read | The node said that its state store had failed, and called that a bug | It names the log and the disk | `aLogThatCannotBeReadAgainStopsTheNodeForItsDisk` |
+| `export` | It held the whole log, and all that it applied | It reads entries again, and saves after each megabyte | `LongLogExportTest` |
 | The upgrade from format 5 | It held the whole log to learn the founders | The node's limit | None |

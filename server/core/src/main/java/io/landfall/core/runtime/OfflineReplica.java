@@ -7,7 +7,10 @@ import java.util.function.Function;
 
 /// A member's rows and the entries after them, outside any cluster.
 public abstract class OfflineReplica<R extends Replica> {
+    private static final int MOST_UNSAVED_BYTES = 1 << 20;
+
     protected final R replica;
+    private long unsavedBytes;
     private long index;
     private int term;
 
@@ -23,6 +26,7 @@ public abstract class OfflineReplica<R extends Replica> {
             for (Decoder decisions = new Decoder(entry); decisions.hasMore(); ) {
                 replica.applyDecision(decisions);
             }
+            unsavedBytes += entry.length;
             index = entryIndex;
             term = entryTerm;
         }
@@ -30,6 +34,17 @@ public abstract class OfflineReplica<R extends Replica> {
 
     public void save(GroupRows.Writer rows) {
         replica.takeUnsaved().accept(rows);
+    }
+
+    /// The heap holds all that was applied since the last save.
+    public boolean isSaveDue() {
+        return unsavedBytes > MOST_UNSAVED_BYTES;
+    }
+
+    /// Call once the writes of a [#save] are over, before applying more.
+    public void saveFinished() {
+        unsavedBytes = 0;
+        replica.saveFinished();
     }
 
     public int term() {

@@ -17,6 +17,7 @@ import io.landfall.core.runtime.OfflineReplica;
 import io.landfall.core.wire.Bytes;
 import io.landfall.replication.log.FileSharedLog;
 import io.landfall.replication.log.SharedLog;
+import io.landfall.replication.log.StoppedLog;
 import io.landfall.replication.member.IntactLog;
 import io.landfall.replication.member.LogReplay;
 import io.landfall.server.calls.BackupCalls;
@@ -133,7 +134,8 @@ public final class StoppedNode implements AutoCloseable {
 
     private final DataFolder folder;
     private final NodeIdentity identity;
-    private final LogReplay replay = new LogReplay();
+    private final LogReplay replay = new LogReplay(Runtime.getRuntime().maxMemory() / 2);
+    private final StoppedLog log;
     private final boolean isLogDamaged;
     private final Store store;
     /// The names of the collections, by group.
@@ -147,6 +149,7 @@ public final class StoppedNode implements AutoCloseable {
 
     private StoppedNode(DataFolder folder, Path scratch) throws IOException {
         this.folder = folder;
+        log = new StoppedLog(folder.log());
         identity = folder.readIdentity()
                 .orElseThrow(() -> new IOException("the identity in " + folder.root()
                         + " is damaged: copy that file from any other node of the cluster"));
@@ -156,7 +159,7 @@ public final class StoppedNode implements AutoCloseable {
         salvage(Catalog.DIRECTORY);
         catalog = CatalogCache.saved(identity, store);
         directory = store.readNow(Catalog.DIRECTORY, rows -> new OfflineDirectory(StoredRows.view(rows)));
-        replay.forEachEntry(Catalog.DIRECTORY, (index, _, entry) -> directory.apply(index, entry));
+        replay.forEachEntry(Catalog.DIRECTORY, log::blockAt, (index, _, entry) -> directory.apply(index, entry));
         Catalog newest = newestCatalog();
         restore = new UnderWay.Restore(newest.version(), newest.isBeingRestored());
         findNames();
@@ -330,8 +333,17 @@ public final class StoppedNode implements AutoCloseable {
     private <T extends OfflineReplica<?>> Optional<T> replay(int id, Function<GroupRows.View, T> open) {
         salvage(id);
         T copy = store.readNow(id, rows -> open.apply(StoredRows.view(rows)));
-        replay.forEachEntry(id, copy::apply);
-        store.write(id, rows -> copy.save(StoredRows.writer(rows))).join();
+        Runnable save = () -> {
+            store.write(id, rows -> copy.save(StoredRows.writer(rows))).join();
+            copy.saveFinished();
+        };
+        replay.forEachEntry(id, log::blockAt, (index, term, entry) -> {
+            copy.apply(index, term, entry);
+            if (copy.isSaveDue()) {
+                save.run();
+            }
+        });
+        save.run();
         return copy.index() == 0 ? Optional.empty() : Optional.of(copy);
     }
 
@@ -344,7 +356,8 @@ public final class StoppedNode implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        try (folder) {
+        try (folder;
+                log) {
             store.close();
         }
     }
