@@ -79,6 +79,18 @@ class FeedPruningTest {
     }
 
     @Test
+    void knownIssueANewReaderCannotBeginAfterTheRetentionOfChangesIsShortened() {
+        retain("feed { seconds: 86400 } changes { seconds: 604800 }");
+        write(25, () -> {});
+
+        retain("changes { seconds: 20 }");
+
+        assertThatThrownBy(() -> write(5, () -> readOn(100)))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("retention");
+    }
+
+    @Test
     void knownIssueChangesArePrunedWhileNoCutCanBeTaken() {
         retain("changes { seconds: 32 }");
         cursor = scene.call("cut { follow: true }").getCut().getCursor();
