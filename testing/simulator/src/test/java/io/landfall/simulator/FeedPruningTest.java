@@ -91,6 +91,23 @@ class FeedPruningTest {
     }
 
     @Test
+    void knownIssueANewReaderCannotPassATransactionWhosePartsLandedFarApart() {
+        retain("changes { seconds: 32 }");
+        stallCuts();
+        scene.pass(16);
+        scene.setFaults("");
+
+        assertThatThrownBy(() -> write(30, () -> {
+                    cursor = "";
+                    for (int page = 0; page < 5; page++) {
+                        readOn(100);
+                    }
+                }))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("retention");
+    }
+
+    @Test
     void knownIssueChangesArePrunedWhileNoCutCanBeTaken() {
         retain("changes { seconds: 32 }");
         cursor = scene.call("cut { follow: true }").getCut().getCursor();

@@ -83,6 +83,26 @@ class LogFolderTest {
     }
 
     @Test
+    void knownIssueButNotOneThatHasLostItsLastBlock() throws IOException {
+        byte[] bytes = Files.readAllBytes(segment(2));
+        int last = bytes.length - 1;
+        while (bytes[last] == 0) {
+            last--;
+        }
+        SharedLog.Condition found;
+        do {
+            bytes[last--] = 0;
+            Files.write(segment(2), bytes);
+            replayed.clear();
+            found = FileSharedLog.inspect(folder, (_, block) -> replayed.add(block.readInt()));
+        } while (replayed.contains(3));
+
+        assertThat(replayed).containsExactly(1, 2);
+        var verdict = assertThat(found);
+        assertThatThrownBy(() -> verdict.isEqualTo(DAMAGED)).isInstanceOf(AssertionError.class);
+    }
+
+    @Test
     void aRuinedSpareCostsNothing() throws IOException {
         ruined.add(Files.createFile(folder.resolve("new.spare")));
         assertThat(runAndAppend(4)).isEqualTo(UNCONFIRMED);
