@@ -29,7 +29,8 @@ class LargePartialsTest {
                 .addAllActions(partial.getParts(1).getActionsList())
                 .build();
         assertThatThrownBy(() -> assertThat(missing.getSerializedSize())
-                .isLessThan(2 * Scene.parse(actions, Part.class).getSerializedSize())).isInstanceOf(AssertionError.class);
+                        .isLessThan(2 * Scene.parse(actions, Part.class).getSerializedSize()))
+                .isInstanceOf(AssertionError.class);
     }
 
     private static String expiringPuts(int count) {

@@ -9,8 +9,12 @@ final class Plans {
 
     /// Five nodes with the default settings, and no clients or faults but those that a test adds.
     static Plan idle(int ledgerShards, List<String> collections) {
+        return idle(5, ledgerShards, collections);
+    }
+
+    static Plan idle(int nodes, int ledgerShards, List<String> collections) {
         return new Plan(
-                5,
+                nodes,
                 ledgerShards,
                 collections,
                 0,

@@ -26,13 +26,16 @@ final class Scene implements AutoCloseable {
     private int gateway = -1;
 
     Scene(String... collections) {
-        Plan plan = Plans.idle(2, List.of(collections));
+        this(Plans.idle(2, List.of(collections)));
+    }
+
+    Scene(Plan plan) {
         cluster = new SimulatedCluster(world, plan);
         calls = new Calls(world, cluster, new Diary(world, History.builder(Conditions.ANY_FAULTS), null));
         cluster.members().forEach(Host::start);
         SimulatedWorkload workload = new SimulatedWorkload(world, plan, calls);
         plan.collections().forEach(workload::create);
-        assertThat(world.runUntil(() -> workload.collections().size() == collections.length, Simulation.PATIENCE))
+        assertThat(world.runUntil(() -> workload.collections().size() == plan.collections().size(), Simulation.PATIENCE))
                 .isTrue();
         pass(10);
     }

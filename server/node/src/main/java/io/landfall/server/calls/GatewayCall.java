@@ -65,7 +65,11 @@ final class GatewayCall {
 
     /// Asks a group's leader. Anything but an answer of the expected type fails the call.
     <T extends ToGateway> void ask(int group, Message request, Class<T> expected, Consumer<T> next) {
-        ask(group, request, answer -> expect(answer, expected, next), this::timedOut);
+        ask(
+                group,
+                request,
+                answer -> expect(answer, expected, next),
+                Gateway.isLocal(request) ? this::lacksACopy : this::timedOut);
     }
 
     void ask(int group, Message request, Consumer<ToGateway> answered, Runnable timedOut) {
@@ -188,6 +192,14 @@ final class GatewayCall {
 
     void timedOut() {
         fail(Status.Code.UNAVAILABLE, ApiException.NO_MAJORITY);
+    }
+
+    /// It is said only at the deadline, since a copy may be starting or on its way here.
+    private void lacksACopy() {
+        fail(
+                Status.Code.UNAVAILABLE,
+                "no copy on this node answered in time, and it may hold none; ask one of the collection's members,"
+                        + " or leave out \"local\"");
     }
 
     void overloaded(String why) {

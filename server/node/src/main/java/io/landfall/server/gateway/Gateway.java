@@ -134,6 +134,12 @@ public final class Gateway {
         return metrics;
     }
 
+    /// Whether the request is for this node's own member, and needs no majority.
+    public static boolean isLocal(Message message) {
+        return message instanceof ToCollection.ScanLocally
+                || (message instanceof ToCollection.ListChanges changes && changes.local());
+    }
+
     /// The node that is thought to lead the group, or -1.
     public int leaderOf(int group) {
         return leaderCache.target(group);
@@ -325,8 +331,7 @@ public final class Gateway {
 
         @Override
         public boolean isLocal() {
-            return message instanceof ToCollection.ScanLocally
-                    || (message instanceof ToCollection.ListChanges changes && changes.local());
+            return Gateway.isLocal(message);
         }
     }
 }
