@@ -16,6 +16,6 @@
 | Keep the directory off reused addresses | The zones can force it onto one |
 
 **Cost.** A machine that joins anew needs another API port, and a node that an earlier build let reuse an address stops until it has one. A list must spell each node as its `--api` does.
-A node whose `--api` changes during a power cut needs a person, who writes `OLD=NEW`. `proceed-without` still takes any address that reaches a node.
+A node whose `--api` changes during a power cut needs a person, who writes `OLD=NEW`. `proceed-without` at first took each node's word for its address, which let an old disk pass behind a later node's name. Its `--cluster` is now read as `resume` reads its list.
 
 **Tests.** `ReusedAddressesTest`, `NodeListCheckTest`, `PeerAddressesTest`, `ColdStartTest`.
