@@ -44,7 +44,7 @@ But `aBurstOfReadersThatHasBeenLetInAllGetsThrough` fails: calls that would have
 | A longest turn of 15 s (`x.longest=15`) | A function of 12 s gets through. That only moves the limit, and a caller that dies would keep its keys for longer than a stuck part does |
 
 The likely cause of the first two is that a first run which stood in another line looks slow. Its retry then counts as late, and wounds the writers ahead of it.
-Giving such a retry the long turn but not the right to wound [worked](bugs/slow-function-needs-three-runs.md).
+Giving such a retry the long turn but not the right to wound [doubled the refusals of fast callers](bugs/slow-function-needs-three-runs.md).
 
 ## A true "sold out" stays `BUSY`
 

@@ -152,19 +152,6 @@ class HotKeyOverloadTest {
         assertThat(reader.tookMillis).isLessThan(3 * millis + 1_500);
     }
 
-    /// A deadline of 10 s has room for only two of its runs.
-    @Test
-    void aVerySlowFunctionGetsThroughInItsSecondRunBesideBlindWriters() {
-        for (int writer = 0; writer < 5; writer++) {
-            keepWriting();
-        }
-        leaders.pass(1_000);
-        Booking reader = new Booking();
-        reader.increment(4_000, 4_000);
-        leaders.pass(DEADLINE_MILLIS);
-        assertThat(reader.tookMillis).isBetween(8_000L, 10_000L);
-    }
-
     /// Expected to fail: see "A `transact` function that takes over 10 s" in the known issues.
     @Test
     void aFunctionThatIsSlowerThanTheLongestTurnGetsThroughBesideBlindWriters() {

@@ -1,7 +1,5 @@
 package io.landfall.core.collection;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.landfall.core.runtime.GroupContext;
 import io.landfall.core.runtime.RecentReaders;
 import io.landfall.core.runtime.RecentReaders.Note;
@@ -14,9 +12,6 @@ import org.jspecify.annotations.Nullable;
 final class EarlierTurns {
     /// A first run may only have stood in another key's line. A retry is at the head of that line.
     private static final int RUNS_IN_VAIN = 2;
-
-    /// Longer than a read waits in one line by default.
-    private static final long SLOW_RUN_NANOS = MILLISECONDS.toNanos(2_500);
 
     private final GroupContext context;
     private final RecentReaders readers;
@@ -38,14 +33,6 @@ final class EarlierTurns {
     /// turn has run out since. So each long turn takes an attempt, and a name that only reads earns none.
     long neededNanos(Bytes name) {
         return noteOf(name) instanceof Note note && note.attempts() >= RUNS_IN_VAIN ? Math.max(1, note.nanos()) : 0;
-    }
-
-    /// The same after a first attempt whose run was slow. That earns a long turn, but does not make its retry late: the
-    /// run may have stood in several lines, and wounds by all such retries would leave little to commit.
-    long slowFirstRunNanos(Bytes name) {
-        return noteOf(name) instanceof Note note && note.attempts() == 1 && note.nanos() > SLOW_RUN_NANOS
-                ? note.nanos()
-                : 0;
     }
 
     /// The turn ended without a part. Its function may still be running, or its reader may have gone. An age outlasts

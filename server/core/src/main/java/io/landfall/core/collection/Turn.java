@@ -70,11 +70,8 @@ final class Turn extends LockWaiter {
     /// How old its transaction was when it first asked here.
     final long ageNanos;
 
-    /// In a late attempt, or after a slow first run, how long its function took last time. Otherwise 0. See
-    /// [EarlierTurns].
+    /// In a late attempt, how long its function took last time. Otherwise 0. See [EarlierTurns].
     long neededNanos;
-
-    boolean late;
 
     /// When its reader wants to have been answered.
     long dueNanos;
@@ -148,7 +145,7 @@ final class Turn extends LockWaiter {
 
     /// Whether its function has already run twice in vain.
     boolean isLate() {
-        return late;
+        return neededNanos > 0;
     }
 
     void setShared(KeyLock lock, boolean isShared) {

@@ -189,8 +189,6 @@ final class TurnTable {
         Turn turn =
                 new Turn(request.name(), from.client(), sinceMicros, ageNanos, context.nanoTime() + LONGEST_WAIT_NANOS);
         turn.neededNanos = earlier.neededNanos(request.name());
-        turn.late = turn.neededNanos > 0;
-        turn.neededNanos = Math.max(turn.neededNanos, earlier.slowFirstRunNanos(request.name()));
         turn.patienceNanos = MILLISECONDS.toNanos(request.patienceMillis());
         turn.dueNanos = context.nanoTime() + turn.patienceNanos;
         return turn;
