@@ -54,12 +54,13 @@ class FormingTest {
                 .isTrue();
         founder.machine.losePower();
         scene.cluster.retire(founder);
-        CompletableFuture<Void> joined = operator.join(JoinRequest.newBuilder()
-                .setNode(founder.info().toBuilder().clearId())
-                .build());
+        // An empty node is known by its peer address, which is reused. The API's must be new.
+        var addresses = founder.info().toBuilder().clearId().setApi("successor:7400");
+        CompletableFuture<Void> joined =
+                operator.join(JoinRequest.newBuilder().setNode(addresses).build());
         var _ = scene.world.runUntil(joined::isDone, Simulation.PATIENCE);
         assertThat(joined).isCompleted();
-        Host successor = scene.cluster.add(founder.info().toBuilder().setId(6).build());
+        Host successor = scene.cluster.add(addresses.setId(6).build());
         successor.start();
         scene.awaitWhole();
         return successor;

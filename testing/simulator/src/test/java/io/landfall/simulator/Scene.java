@@ -35,7 +35,10 @@ final class Scene implements AutoCloseable {
         cluster.members().forEach(Host::start);
         SimulatedWorkload workload = new SimulatedWorkload(world, plan, calls);
         plan.collections().forEach(workload::create);
-        assertThat(world.runUntil(() -> workload.collections().size() == plan.collections().size(), Simulation.PATIENCE))
+        assertThat(world.runUntil(
+                        () -> workload.collections().size()
+                                == plan.collections().size(),
+                        Simulation.PATIENCE))
                 .isTrue();
         pass(10);
     }
