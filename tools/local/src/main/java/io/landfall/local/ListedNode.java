@@ -23,7 +23,7 @@ public record ListedNode(String address, String reachedAt) {
         String own = status.getSelf().getApi();
         if (!own.equals(address) && !own.equals(reachedAt)) {
             throw new ClusterException(
-                    "the node at %s has --api %s, so a cold start would refuse this list; write %s, or %s=%s"
+                    "the node at %s has --api %s, so a cold start would refuse this list. A retired node's old disk may be running in place of yours. Only if it is not, write %s, or %s=%s"
                             .formatted(reachedAt, own, own, own, reachedAt));
         }
     }
