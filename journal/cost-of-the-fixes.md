@@ -27,6 +27,21 @@ A third batch added the order after a power cut, and those later fixes:
 | `25a6fc9a` | 22, 18, 19 | 37, 27, 30 | 0.48, 0.01, 0.07 | 0.45, 0.38, 0.39 |
 | `4b6a16fc` | 20, 18, 17 | 31, 27, 26 | 0.04, 0.01, 0.01 | 0.40, 0.38, 0.37 |
 
+A fourth added the fixes of what testers found in the third:
+
+| Build | p50, ms | p99, ms | Steal, cores | Nodes' CPU for a booking, ms |
+| --- | --- | --- | --- | --- |
+| `25a6fc9a` | 18, 19, 19 | 29, 33, 31 | 0.01, 0.07, 0.08 | 0.40, 0.39, 0.40 |
+| `544f7d61` | 18, 25, 17 | 28, 50, 28 | 0.01, 1.96, 0.01 | 0.38, 0.44, 0.37 |
+
 The fixes of backup, restore, export and import were not timed.
 
 **Under a retention.** One run of 320 s at that rate, with `RETENTION="--changes 5s"`, had no wrong answer. But `bench` cannot check the order of pruned changes, so it left 18.9 million checks undone and exited with 1. The run's logs were not examined for restarts.
+
+`bench` now follows the changes before they are pruned. With `RETENTION='--changes 5s' tools/measure.sh --rate 30000 --seconds 330 --ramp 10 --warmup 30`:
+
+| Build | Committed a second | Shed | p50, ms | p99, ms | Steal, cores | Nodes' CPU for a booking, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| `544f7d61` | 29,619 | 105,191 of 9,749,036 | 44 | none, since over 1% were shed | 1.22 | 0.56 |
+
+Every answer agreed with the stored data, all 1,500 replicas were compared, and no node restarted or reported damage. The CPU includes serving those followers.
