@@ -141,7 +141,7 @@ window, which the second cause shows can hold a booking that long.
 - A partial's row can hold a megabyte of actions, and nobody is charged for loading it. One message of 5 KB with 503 lookups of such
   partials killed a leader with 512 MiB, so a shard now loads about a megabyte of long rows in each round. Only a few shards of a node
   [do so at a time](bugs/uncharged-pages.md). 503 open repairs of them killed a leader too, so a repair is now charged for its partial's row.
-- Checking a forged token's signature, and TLS handshakes, take the API's threads outside any turn.
+- Checking a forged token's signature, and TLS handshakes, took the API's threads outside any turn. [That is mended](bugs/strangers-take-the-threads.md).
 - Large answers share links and the log's fsync with Raft. They are paced, but not by what the network can carry.
 - Without security, clients behind one address are one tenant, and are kept apart only by connection.
 - The gate, the 50 ms pause and the long reads have since gone: see [admission](admission.md).

@@ -74,6 +74,7 @@ public final class ApiServer implements AutoCloseable {
         // Each of these wraps all that came before it.
         builder.decorator(admission);
         new RequestFilter(apiSettings, authenticator, backend).addTo(builder, address);
+        builder.decorator(new SignatureChecks(authenticator));
         builder.decorator(SessionReset::serve);
         new ConnectionAccounting(budget, keys != null, backend::beatNanos).addTo(builder);
         Server server = builder.build();

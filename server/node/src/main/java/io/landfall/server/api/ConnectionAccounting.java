@@ -40,7 +40,13 @@ final class ConnectionAccounting implements DecoratingHttpServiceFunction {
     /// @param address where it comes from, without the port
     /// @param number tells it from others, also from those of other nodes if it is lucky
     record Connection(
-            Channel channel, String address, int number, int client, AtomicInteger exchanges, UnreadInput unread) {}
+            Channel channel,
+            String address,
+            int number,
+            int client,
+            AtomicInteger exchanges,
+            UnreadInput unread,
+            Standing standing) {}
 
     /// Armeria's context, log and streams for one request, without its headers.
     static final int EXCHANGE_BYTES = 4 << 10;
@@ -66,6 +72,8 @@ final class ConnectionAccounting implements DecoratingHttpServiceFunction {
     private final MemoryBudget budget;
     private final int connectionBytes;
     private final Map<EventLoop, FairScheduler> schedulers = new ConcurrentHashMap<>();
+    private final Map<EventLoop, FairScheduler> strangers = new ConcurrentHashMap<>();
+    private final boolean tls;
     private final LongSupplier beatNanos;
     private final Map<EventLoop, InputBeat> beats = new ConcurrentHashMap<>();
     private final AtomicInteger nextNumber =
@@ -73,6 +81,7 @@ final class ConnectionAccounting implements DecoratingHttpServiceFunction {
 
     ConnectionAccounting(MemoryBudget budget, boolean tls, LongSupplier beatNanos) {
         this.budget = budget;
+        this.tls = tls;
         this.beatNanos = beatNanos;
         connectionBytes = CONNECTION_BYTES * (tls ? 3 : 1);
     }
@@ -132,12 +141,16 @@ final class ConnectionAccounting implements DecoratingHttpServiceFunction {
         channel.closeFuture().addListener(_ -> budget.tenants().release(address));
         UnreadInput unread = new UnreadInput(budget);
         AtomicInteger exchanges = new AtomicInteger();
-        FairInput turns = new FairInput(schedulerOf(channel.eventLoop()), budget, client);
+        Standing standing = new Standing(schedulerOf(channel.eventLoop()), strangersOf(channel.eventLoop()), client);
+        if (!tls) {
+            standing.prove();
+        }
+        FairInput turns = new FairInput(standing::inTurn, budget, client);
         InputBeat beat = beats.computeIfAbsent(
                 channel.eventLoop(), thread -> new InputBeat((SingleThreadEventLoop) thread, beatNanos));
         channel.pipeline()
                 .addFirst(beat, turns, unread, new TransportBacklog(channel, budget, client, exchanges, unread));
-        channel.attr(CONNECTION).set(new Connection(channel, address, number, client, exchanges, unread));
+        channel.attr(CONNECTION).set(new Connection(channel, address, number, client, exchanges, unread, standing));
         if (budget.tryCharge(client, Use.CONNECTIONS, connectionBytes)) {
             channel.closeFuture().addListener(_ -> budget.add(client, Use.CONNECTIONS, -connectionBytes));
         } else {
@@ -153,6 +166,14 @@ final class ConnectionAccounting implements DecoratingHttpServiceFunction {
                 thread,
                 _ -> new FairScheduler(System::nanoTime, (_, task) -> {
                     var _ = thread.schedule(task, 0, NANOSECONDS);
+                }));
+    }
+
+    private FairScheduler strangersOf(EventLoop thread) {
+        return strangers.computeIfAbsent(
+                thread,
+                _ -> RestingTimer.scheduler(System::nanoTime, (nanos, task) -> {
+                    var _ = thread.schedule(task, nanos, NANOSECONDS);
                 }));
     }
 

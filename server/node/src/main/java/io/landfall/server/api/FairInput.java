@@ -1,6 +1,5 @@
 package io.landfall.server.api;
 
-import io.landfall.server.budget.FairScheduler;
 import io.landfall.server.budget.MemoryBudget;
 import io.landfall.server.budget.MemoryBudget.Use;
 import io.netty.buffer.ByteBuf;
@@ -8,6 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.Executor;
 
 /// Passes on what a socket has read only in the turn of the address that it comes from, and reads no more until then.
 ///
@@ -17,7 +17,7 @@ final class FairInput extends ChannelInboundHandlerAdapter {
     /// One turn's input. It holds a busy session's usual message, and under two hundred of the smallest requests.
     static final int SLICE_BYTES = 8 << 10;
 
-    private final FairScheduler scheduler;
+    private final Executor turns;
     private final MemoryBudget budget;
     private final int client;
 
@@ -28,8 +28,8 @@ final class FairInput extends ChannelInboundHandlerAdapter {
     private long chargedBytes;
     private boolean stoppedReading;
 
-    FairInput(FairScheduler scheduler, MemoryBudget budget, int client) {
-        this.scheduler = scheduler;
+    FairInput(Executor turns, MemoryBudget budget, int client) {
+        this.turns = turns;
         this.budget = budget;
         this.client = client;
     }
@@ -43,7 +43,7 @@ final class FairInput extends ChannelInboundHandlerAdapter {
     private void passOnOrWait(ChannelHandlerContext context) {
         while (!waiting.isEmpty() && !awaitingTurn && context.channel().isActive()) {
             awaitingTurn = true;
-            scheduler.run(client, 0, () -> takeTurn(context));
+            turns.execute(() -> takeTurn(context));
         }
         if (!waiting.isEmpty()) {
             charge(waiting.stream().mapToLong(ByteBuf::capacity).sum());

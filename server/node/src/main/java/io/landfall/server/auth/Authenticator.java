@@ -56,10 +56,20 @@ public final class Authenticator {
         return caller;
     }
 
+    /// Whether [#identify] would have to check a signature.
+    public boolean isUnverified(RequestHeaders headers) {
+        String secret = bearerIn(headers.get(HttpHeaderNames.AUTHORIZATION, ""));
+        return verifier != null && secret != null && verified.getIfPresent(secret) == null;
+    }
+
+    private static @Nullable String bearerIn(String authorization) {
+        String[] words = authorization.strip().split(" ", 2);
+        return words.length == 2 && words[0].equalsIgnoreCase("Bearer") ? words[1].stripLeading() : null;
+    }
+
     private static String secretIn(String authorization) {
-        String[] words = authorization.strip().split(" +", 2);
-        if (words.length == 2 && words[0].equalsIgnoreCase("Bearer")) {
-            return words[1];
+        if (bearerIn(authorization) instanceof String secret) {
+            return secret;
         }
         throw unauthenticated(
                 "this cluster needs a token: give --token-file, or the header 'Authorization: Bearer TOKEN'");

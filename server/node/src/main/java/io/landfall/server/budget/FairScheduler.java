@@ -95,6 +95,11 @@ public final class FairScheduler {
         }
     }
 
+    /// As [#run] for small work, but never at once.
+    public void runLater(int client, Runnable task) {
+        enqueue(2 * ClientIds.tenant(client), client, task);
+    }
+
     private void enqueue(int id, int client, Runnable task) {
         Flow flow = flows.get(id);
         if (flow == null) {

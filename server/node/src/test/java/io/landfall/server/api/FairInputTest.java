@@ -34,7 +34,8 @@ class FairInputTest {
         int completedBytes;
 
         Socket(String address, int number) {
-            channel = new EmbeddedChannel(new FairInput(scheduler, budget, ClientIds.of(address, number)), this);
+            int client = ClientIds.of(address, number);
+            channel = new EmbeddedChannel(new FairInput(turn -> scheduler.run(client, 0, turn), budget, client), this);
         }
 
         ByteBuf receive(byte[] bytes) {

@@ -28,6 +28,8 @@ import io.landfall.server.metrics.MetricsSnapshot;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -63,6 +65,10 @@ final class ScriptedNode implements Backend, NodeService, AutoCloseable {
     volatile CompletableFuture<Void> revocationSaved = CompletableFuture.completedFuture(null);
 
     private final Set<String> revoked = ConcurrentHashMap.newKeySet();
+
+    /// The tokens that have been looked at, in order.
+    final Set<String> judged = Collections.synchronizedSet(new LinkedHashSet<>());
+
     final MemoryBudget budget = MemoryBudget.forHeap(256 << 20);
 
     private final ApiServer server;
@@ -174,6 +180,7 @@ final class ScriptedNode implements Backend, NodeService, AutoCloseable {
 
     @Override
     public boolean isRevoked(String tokenId) {
+        judged.add(tokenId);
         return revoked.contains(tokenId);
     }
 

@@ -2,17 +2,24 @@ package io.landfall.server.api;
 
 import static io.grpc.Status.Code.OK;
 import static io.grpc.Status.Code.UNAUTHENTICATED;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.linecorp.armeria.common.HttpMethod;
 import io.landfall.security.Authority;
 import io.landfall.security.Grant;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,20 +62,69 @@ class TokenChecksTest {
         assertThat(askWith(secret).code()).isEqualTo(UNAUTHENTICATED);
     }
 
-    /// See "Forged tokens and TLS handshakes" among the known issues. Each such answer has cost a signature's check.
     @Test
-    void knownIssueAStrangerIsNeverTurnedAwayUnchecked(@TempDir Path folder) throws Exception {
-        String foreign = Files.readString(Authority.openOrCreate(folder.resolve("other"), SecuredNode.DAY)
-                        .adminToken())
-                .strip();
-        String checked = "is not one of this cluster";
+    void afterAForgedTokenNoSignatureIsCheckedAheadOfAKnownCaller() throws Exception {
+        var known = secured.authority.issue("known", List.of(Grant.parse("admin")), "", SecuredNode.DAY);
+        var fresh = secured.authority.issue("fresh", List.of(Grant.parse("admin")), "", SecuredNode.DAY);
+        assertThat(sendAtOnce(List.of("Bearer " + known.secret()))).containsExactly(200);
+        secured.node.judged.clear();
 
-        List<String> answers =
-                Stream.generate(() -> askWith(foreign).body()).limit(100).toList();
+        List<Integer> statuses = sendAtOnce(List.of(forged(), "Bearer " + fresh.secret(), "Bearer " + known.secret()));
 
-        assertThat(answers.getFirst()).as("the scene").contains(checked);
-        assertThatThrownBy(() -> assertThat(answers).anyMatch(answer -> !answer.contains(checked)))
-                .isInstanceOf(AssertionError.class);
+        assertThat(statuses).containsExactly(401, 200, 200);
+        assertThat(List.copyOf(secured.node.judged))
+                .containsExactly(known.token().id(), fresh.token().id());
+    }
+
+    @Test
+    void eachOfABurstOfForgedTokensIsToldSoAndGoodOnesAmongThemPass() throws Exception {
+        String remembered = secured.bearer("", "admin");
+        List<String> burst = new ArrayList<>(List.of(remembered));
+        for (int i = 0; i < 25; i++) {
+            burst.add(forged());
+        }
+        burst.add(3, secured.bearer("", "admin"));
+        burst.add(secured.bearer("", "admin"));
+        burst.add(remembered);
+
+        List<Integer> statuses = sendAtOnce(burst);
+
+        assertThat(statuses).startsWith(200, 401, 401, 200).endsWith(200, 200).hasSameSizeAs(burst);
+        assertThat(statuses).filteredOn(status -> status == 401).hasSize(25);
+        assertThat(sendAtOnce(List.of(secured.bearer("", "admin")))).containsExactly(200);
+    }
+
+    @Test
+    void eachOfManyCallsWithOneWrongTokenIsToldSo() throws Exception {
+        assertThat(sendAtOnce(Collections.nCopies(25, forged()))).hasSize(25).containsOnly(401);
+    }
+
+    /// One token's claims with another's signature.
+    private String forged() throws Exception {
+        String claims = secured.bearer("", "admin");
+        String other = secured.bearer("", "admin");
+        return claims.substring(0, claims.lastIndexOf('.')) + other.substring(other.lastIndexOf('.'));
+    }
+
+    /// The requests share one TLS record, so the node meets them all in one turn.
+    private List<Integer> sendAtOnce(List<String> authorizations) throws Exception {
+        String requests = authorizations.stream()
+                .map(each -> "GET /metrics HTTP/1.1\r\nHost: localhost\r\nAuthorization: " + each + "\r\n")
+                .collect(Collectors.joining("\r\n", "", "Connection: close\r\n\r\n"));
+        assertThat(requests.length()).isLessThan(15_000);
+        var tls = (JdkSslContext) SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(secured.authority.caCertificate().toFile())
+                .build();
+        try (Socket socket = tls.context().getSocketFactory().createSocket("127.0.0.1", secured.node.port())) {
+            socket.setSoTimeout(60_000);
+            socket.getOutputStream().write(requests.getBytes(UTF_8));
+            return Pattern.compile("HTTP/1\\.1 (\\d{3}) ")
+                    .matcher(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .results()
+                    .map(status -> Integer.parseInt(status.group(1)))
+                    .toList();
+        }
     }
 
     private SecuredNode.Reply askWith(String secret) {
