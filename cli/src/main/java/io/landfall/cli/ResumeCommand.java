@@ -48,14 +48,15 @@ final class ResumeCommand implements Callable<Integer> {
                         .forEach(node -> node.requireSpelledAsIn(requireNonNull(answers.get(node.reachedAt()))));
                 return !answers.isEmpty() && Health.ask(admins, addresses).isServing();
             };
-            if (!json && serves.getAsBoolean()) {
+            if (!json && serves.getAsBoolean() && !Health.ask(admins, addresses).isBeingRestored()) {
                 System.out.println("The cluster serves, and needs no order.");
                 return 0;
             }
             boolean serving = new Resumption(admins, listed, false).offerUntil(Duration.ofSeconds(waitSeconds), serves);
 
-            new StatusReport(Health.ask(admins, addresses)).print(json);
-            return serving ? 0 : 1;
+            Health health = Health.ask(admins, addresses);
+            new StatusReport(health).print(json);
+            return serving && !health.isBeingRestored() ? 0 : 1;
         }
     }
 }

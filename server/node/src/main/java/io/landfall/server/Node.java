@@ -82,7 +82,12 @@ public final class Node implements NodeService {
 
     private Node(NodeIdentity identity, Platform platform, NodeSettings settings, MemoryBudget budget) {
         HeapCheck heap = new HeapCheck(identity.node(), settings.balancing().mostGroups());
-        catalog = new CatalogCache(identity, platform, heap::requireRoom);
+        JoinNoter joins = new JoinNoter(
+                ClusterIdentity.of(identity).peerName(), identity.founders().size());
+        catalog = new CatalogCache(identity, platform, next -> {
+            heap.requireRoom(next);
+            joins.note(next);
+        });
         LeaderCache leaderCache = new LeaderCache(catalog::get);
         stalls = new InjectedStalls(catalog::get);
         Network relay = new Relay(identity.node(), platform.network(), catalog::get, settings.relaying());

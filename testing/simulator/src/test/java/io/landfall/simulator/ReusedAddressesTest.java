@@ -12,6 +12,7 @@ import io.landfall.simulator.world.Machine;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /// A true list of addresses must never fit a cluster of former nodes. All times are simulated.
@@ -36,6 +37,24 @@ class ReusedAddressesTest {
                         .setDead(1)
                         .setReplacement(last)
                         .build()));
+        scene.world.runFor(A_WHILE);
+
+        assertThat(orders)
+                .allSatisfy(order ->
+                        assertThat(order.exceptionNow()).hasMessageContaining("node 0 once had that API address"));
+    }
+
+    @Test
+    void noNewNodeGetsAnotherSpellingOfARetiredOnesApiAddress() {
+        restartAt(0, host(0).info().toBuilder().setApi("127.0.0.1:7400").build());
+        scene.world.runFor(A_WHILE);
+        replaceByANewNode(0);
+
+        List<CompletableFuture<Void>> orders = Stream.of("localhost:7400", "LocalHost.:7400", "[::1]:7400")
+                .map(api -> scene.cluster.newAddresses().toBuilder().setApi(api))
+                .map(fresh -> host(4).nodeService()
+                        .join(JoinRequest.newBuilder().setNode(fresh).build()))
+                .toList();
         scene.world.runFor(A_WHILE);
 
         assertThat(orders)

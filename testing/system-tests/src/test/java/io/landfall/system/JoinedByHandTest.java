@@ -1,8 +1,9 @@
 package io.landfall.system;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.landfall.api.NodeInfo;
 import io.landfall.local.LocalCluster;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +21,7 @@ class JoinedByHandTest {
 
     /// Only two of the five old disks are present members'.
     @Test
-    void upStartsNoFormerClusterFromDisksThatPredateThem(@TempDir Path copies) throws IOException {
+    void upStartsNoFormerClusterFromDisksThatPredateThem(@TempDir Path copies) {
         String orders = cluster.newCollection("orders");
         List<Integer> founders = nodes.members();
         ConfirmedWrite.to(orders, cluster.client()).assertServed(cluster.client());
@@ -28,20 +29,34 @@ class JoinedByHandTest {
         nodes.down();
         founders.forEach(node -> nodes.copyData(node, copies.resolve("node-" + node)));
         nodes.up();
-        replaceByHand(founders.subList(0, 3));
+        List<Integer> leaving = founders.subList(0, 3);
+        List<Integer> successors = replaceByHand(leaving);
         ConfirmedWrite write = ConfirmedWrite.to(orders, cluster.clientOf(3));
 
         nodes.killAll();
         founders.forEach(nodes::forgetPosition);
         founders.forEach(node -> nodes.restoreData(node, copies.resolve("node-" + node)));
-        nodes.up();
+        // These are the steps of `up`, which would wait for three minutes before it gave up.
+        cluster.start(founders);
+        cluster.runTheTimer();
+        Await.until("the list is taken or refused", () -> nodes.health().isServing() || isRefusedAsOld());
 
-        KnownIssue.stillBreaks(
-                "`cluster up` can start a former cluster",
-                () -> write.assertNotDenied(cluster.clientOf(4), Await.LIMIT));
+        write.assertNotDenied(cluster.clientOf(4), Await.LIMIT);
+        assertThat(nodes.health().isServing()).isFalse();
+
+        leaving.forEach(nodes::kill);
+        cluster.start(successors);
+        successors.forEach(nodes::enrol);
+        leaving.forEach(nodes::retire);
+        nodes.up();
+        write.assertServed(cluster.clientOf(4));
     }
 
-    private void replaceByHand(List<Integer> leaving) {
+    private boolean isRefusedAsOld() {
+        return nodes.offerTheList().orElse("").contains("older than a node that has joined");
+    }
+
+    private List<Integer> replaceByHand(List<Integer> leaving) {
         List<Integer> successors =
                 Stream.generate(nodes::addSpare).limit(leaving.size()).toList();
         successors.forEach(
@@ -58,5 +73,6 @@ class JoinedByHandTest {
                         () -> nodes.drain(node, Await.LIMIT, _ -> {}), Thread::startVirtualThread))
                 .toList()
                 .forEach(CompletableFuture::join);
+        return successors;
     }
 }

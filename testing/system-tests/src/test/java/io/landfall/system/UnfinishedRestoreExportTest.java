@@ -41,6 +41,22 @@ class UnfinishedRestoreExportTest {
         }
     }
 
+    @Test
+    void resumeDoesNotSayThatItServes(@TempDir Path dir) {
+        LocalCluster nodes = LocalCluster.up(dir, TestCluster.settings(5));
+        try {
+            Await.until("a restore has begun", () -> shut(nodes));
+            Await.until("status shows it", () -> nodes.health().isBeingRestored());
+
+            Command.Result resume = landfall("resume", String.join(",", nodes.addresses()));
+
+            assertThat(resume.out()).doesNotContain("The cluster serves");
+            assertThat(resume.exit()).isEqualTo(1);
+        } finally {
+            NodeLogs.collectAndDestroy(nodes);
+        }
+    }
+
     /// A restore's first step. It fails during an election.
     private static boolean shut(LocalCluster nodes) {
         try {

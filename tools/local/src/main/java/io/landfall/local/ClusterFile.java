@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.landfall.api.JoinNote;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -118,6 +119,11 @@ final class ClusterFile {
 
     Path data(int index) {
         return path.resolveSibling("node-" + index);
+    }
+
+    /// Whether any node of this folder has ever heard of a node with that ID, be it listed here or not.
+    boolean hasJoined(String founding, int id) {
+        return !Files.notExists(path.resolveSibling(JoinNote.name(founding, id)));
     }
 
     private void write(Content content) {

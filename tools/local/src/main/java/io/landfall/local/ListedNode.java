@@ -23,8 +23,8 @@ public record ListedNode(String address, String reachedAt) {
         String own = status.getSelf().getApi();
         if (!own.equals(address) && !own.equals(reachedAt)) {
             throw new ClusterException(
-                    "the node at %s has --api %s, so a cold start would refuse this list. A retired node's old disk may be running in place of yours. Only if it is not, write %s, or %s=%s"
-                            .formatted(reachedAt, own, own, own, reachedAt));
+                    "the node at %s has --api %s, so a cold start would refuse this list. It may be running on a retired node's old disk. Start your node with its own disk and --api %s. Never change the list to match a node: that can start a former cluster"
+                            .formatted(reachedAt, own, address));
         }
     }
 }

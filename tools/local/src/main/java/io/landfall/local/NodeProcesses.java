@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
 import io.landfall.api.ClusterHeader;
+import io.landfall.api.JoinNote;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -59,6 +60,7 @@ final class NodeProcesses {
         options.addAll(settings.nodeOptions());
         List<String> jvmOptions = new ArrayList<>(settings.jvmOptions());
         jvmOptions.add("-D" + ClusterHeader.FOLDER_PROPERTY + "=" + folderDigest());
+        jvmOptions.add("-D" + JoinNote.FOLDER_PROPERTY + "=" + dir);
         return launch(node, NodeJvm.onThisMachine(Math.max(settings.jvms(), settings.nodes())), jvmOptions, options);
     }
 

@@ -54,6 +54,14 @@ record Startup(ClusterFile file, NodeProcesses processes, Admins admins) {
         if (statuses.values().stream().allMatch(status -> status.getAwaitsOrderInRun() == 0)) {
             return Optional.empty();
         }
+        // IDs are given in order, so the first that a node lacks is the count of those that it knows.
+        if (statuses.values().stream()
+                .anyMatch(status -> status.getAwaitsOrderInRun() != 0
+                        && file.hasJoined(status.getFounding(), status.getNodesCount()))) {
+            return Optional.of(
+                    "these data folders are older than a node that has joined; start every node that you run,"
+                            + " and give `landfall resume` the whole list");
+        }
         List<ListedNode> listed = file.read().members().stream()
                 .map(LocalNode::api)
                 .filter(api -> !hasYetToJoin(api, statuses))

@@ -2,6 +2,7 @@ package io.landfall.core.directory;
 
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 
@@ -16,6 +17,20 @@ final class AddressOwners {
 
     void putAll(AddressOwners earlier) {
         owners.putAll(earlier.owners);
+    }
+
+    /// Also those that have had it in another spelling, as far as that shows without a name server.
+    Stream<Integer> ofAnySpelling(String address) {
+        String wanted = plain(address);
+        Stream<Integer> alike = owners.keySet().stream()
+                .filter(known -> plain(known).equals(wanted))
+                .flatMap(this::of)
+                .sorted();
+        return Stream.concat(of(address), alike);
+    }
+
+    private static String plain(String address) {
+        return address.toLowerCase(Locale.ROOT).replace(".:", ":").replaceFirst("^(localhost|\\[::1]):", "127.0.0.1:");
     }
 
     Stream<Integer> of(String address) {

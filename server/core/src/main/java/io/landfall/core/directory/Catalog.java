@@ -465,7 +465,7 @@ public final class Catalog {
     /// The node that has or once had that API address. No other node may ever take it: the operator's list tells nodes
     /// apart only by it, and a true list must not fit a cluster of former nodes.
     Optional<Node> ownerOfApi(String api) {
-        return apiOwners.of(api).map(nodes::get).findFirst();
+        return apiOwners.ofAnySpelling(api).map(nodes::get).findFirst();
     }
 
     /// The same as [#rivalForPeer], for an API address.
