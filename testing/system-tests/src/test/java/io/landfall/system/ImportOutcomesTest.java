@@ -45,7 +45,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ImportOutcomesTest {
     private static final List<String> COLLECTIONS = List.of("a", "b");
     /// Any three nodes have every confirmed write between them.
-    private static final List<Integer> SURVIVORS = List.of(0, 2, 3);
+    static final List<Integer> SURVIVORS = List.of(0, 2, 3);
     private static final String TOKEN = "0123456789abcdef";
 
     @TempDir
@@ -313,7 +313,7 @@ class ImportOutcomesTest {
     }
 
     /// They may still lag, but one that has yet to join a group proves nothing about it.
-    private static void awaitSurvivorsInEveryGroup(LocalCluster nodes) {
+    static void awaitSurvivorsInEveryGroup(LocalCluster nodes) {
         Await.until("each survivor is in every group", () -> {
             List<NodeStatus> all = nodes.members().stream()
                     .flatMap(node -> nodes.status(node).stream())

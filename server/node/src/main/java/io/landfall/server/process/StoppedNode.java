@@ -17,6 +17,7 @@ import io.landfall.core.runtime.OfflineReplica;
 import io.landfall.core.wire.Bytes;
 import io.landfall.replication.log.FileSharedLog;
 import io.landfall.replication.log.SharedLog;
+import io.landfall.replication.log.SharedMemoryPosition;
 import io.landfall.replication.log.StoppedLog;
 import io.landfall.replication.member.IntactLog;
 import io.landfall.replication.member.LogReplay;
@@ -153,7 +154,8 @@ public final class StoppedNode implements AutoCloseable {
         identity = folder.readIdentity()
                 .orElseThrow(() -> new IOException("the identity in " + folder.root()
                         + " is damaged: copy that file from any other node of the cluster"));
-        isLogDamaged = FileSharedLog.inspect(folder.log(), replay) == SharedLog.Condition.DAMAGED;
+        long durableEnd = SharedMemoryPosition.notedEnd(identity.cluster(), identity.node());
+        isLogDamaged = FileSharedLog.inspect(folder.log(), durableEnd, replay) == SharedLog.Condition.DAMAGED;
         store = RocksStore.open(scratch, _ -> {});
         salvage(CatalogCache.ROWS);
         salvage(Catalog.DIRECTORY);

@@ -17,7 +17,8 @@ final class LogScan {
     /// @param end the position after the last intact block
     /// @param history the digest of the log up to there
     /// @param unusable the segments that lie beyond damage
-    record Result(Condition condition, long end, long history, List<Long> unusable) {}
+    /// @param isTorn whether the last segment ends in a block that does not check
+    record Result(Condition condition, long end, long history, List<Long> unusable, boolean isTorn) {}
 
     private final Segments segments;
     private final @Nullable Mark noted;
@@ -38,19 +39,21 @@ final class LogScan {
     Result run() throws IOException {
         List<Long> bases = segments.find();
         boolean damaged = false;
+        boolean isTorn = false;
         for (int i = 0; i < bases.size(); i++) {
             Segment segment = segments.open(bases.get(i));
             if (segment == null || (i > 0 && (segment.base() != end || segment.historyBefore() != history))) {
-                return new Result(Condition.DAMAGED, end, history, bases.subList(i, bases.size()));
+                return new Result(Condition.DAMAGED, end, history, bases.subList(i, bases.size()), false);
             }
             boolean last = i == bases.size() - 1;
             readBlocks(segment, last ? Long.MAX_VALUE : bases.get(i + 1));
             if (last) {
                 writeLastBatchAgain(segment);
+                isTorn = Segment.claimsPosition(content, (int) (end - segment.base()), end);
             }
             // A killed process may have left blocks that are readable but not yet durable.
             segment.file().sync();
-            damaged = last && !passedNote && tailWasDurable(segment);
+            damaged = last && !passedNote && tailWasDurable(segment, isTorn);
         }
         if (noted != null && passedNote && bases.getFirst() > noted.start()) {
             // A later process began a segment and did not keep this note, so it may have trimmed the log elsewhere.
@@ -58,7 +61,7 @@ final class LogScan {
             passedNote = false;
         }
         Condition condition = damaged ? Condition.DAMAGED : passedNote ? Condition.CURRENT : Condition.UNCONFIRMED;
-        return new Result(condition, end, history, List.of());
+        return new Result(condition, end, history, List.of(), isTorn);
     }
 
     private void readBlocks(Segment segment, long limit) throws IOException {
@@ -95,9 +98,9 @@ final class LogScan {
         passedNote |= noted != null && noted.end() == end && noted.history() == history;
     }
 
-    private boolean tailWasDurable(Segment segment) {
+    private boolean tailWasDurable(Segment segment, boolean isTorn) {
         int tail = (int) (end - segment.base());
-        if (noted != null && noted.end() > end && Segment.claimsPosition(content, tail, end)) {
+        if (noted != null && noted.end() > end && isTorn) {
             return true;
         }
         for (int at = tail + 1; at < content.limit(); at++) {

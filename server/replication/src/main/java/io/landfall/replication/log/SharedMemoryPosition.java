@@ -15,6 +15,8 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.net.URLEncoder;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -27,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -98,6 +101,29 @@ public final class SharedMemoryPosition implements DurablePosition {
         }
     }
 
+    /// How far a node's log has been durable, by the notes that this process may read, or 0. It changes nothing.
+    /// Any user's note counts, since a false one can only make a whole log look short.
+    public static long notedEnd(String cluster, int node) throws IOException {
+        if (!Files.isDirectory(FOLDER)) {
+            return 0;
+        }
+        long end = 0;
+        try (DirectoryStream<Path> notes = Files.newDirectoryStream(FOLDER, prefix(cluster) + node + ANY_SUFFIX)) {
+            for (Path note : notes) {
+                if (Files.isRegularFile(note, NOFOLLOW_LINKS)
+                        && Files.isReadable(note)
+                        && Files.size(note) == FILE_BYTES) {
+                    LongBuffer saved = ByteBuffer.wrap(Files.readAllBytes(note))
+                            .order(ByteOrder.nativeOrder())
+                            .asLongBuffer();
+                    Mark mark = selected(index -> saved.get((int) index));
+                    end = Math.max(end, mark == null ? 0 : mark.end());
+                }
+            }
+        }
+        return end;
+    }
+
     /// Deletes the notes of a cluster's nodes on this machine, as a power cut would.
     public static void deleteAll(String cluster) {
         deleteMatching(prefix(cluster) + "*");
@@ -154,9 +180,17 @@ public final class SharedMemoryPosition implements DurablePosition {
 
     @Override
     public @Nullable Mark read() {
-        long slot = get(SELECTOR);
+        return selected(this::get);
+    }
+
+    private static @Nullable Mark selected(LongUnaryOperator word) {
+        long slot = word.applyAsLong(SELECTOR);
         return slot == FIRST_SLOT || slot == SECOND_SLOT
-                ? new Mark(get(slot), get(slot + 1), get(slot + 2), get(slot + 3))
+                ? new Mark(
+                        word.applyAsLong(slot),
+                        word.applyAsLong(slot + 1),
+                        word.applyAsLong(slot + 2),
+                        word.applyAsLong(slot + 3))
                 : null;
     }
 

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -83,7 +84,7 @@ class LogFolderTest {
     }
 
     @Test
-    void knownIssueButNotOneThatHasLostItsLastBlock() throws IOException {
+    void soIsOneWhoseLastBlockDoesNotCheck() throws IOException {
         byte[] bytes = Files.readAllBytes(segment(2));
         int last = bytes.length - 1;
         while (bytes[last] == 0) {
@@ -98,7 +99,17 @@ class LogFolderTest {
         } while (replayed.contains(3));
 
         assertThat(replayed).containsExactly(1, 2);
-        var verdict = assertThat(found);
+        assertThat(found).isEqualTo(DAMAGED);
+    }
+
+    @Test
+    void knownIssueButNotOneWithNoNoteWhoseLastBlockLeftNoTrace() throws IOException {
+        Files.write(segment(2), Arrays.copyOf(Files.readAllBytes(segment(2)), Segment.HEADER_BYTES));
+        replayed.clear();
+
+        var verdict = assertThat(FileSharedLog.inspect(folder, (_, block) -> replayed.add(block.readInt())));
+
+        assertThat(replayed).containsExactly(1, 2);
         assertThatThrownBy(() -> verdict.isEqualTo(DAMAGED)).isInstanceOf(AssertionError.class);
     }
 

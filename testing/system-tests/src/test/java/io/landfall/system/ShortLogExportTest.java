@@ -1,0 +1,67 @@
+package io.landfall.system;
+
+import static io.landfall.system.Command.landfall;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.client.Landfall;
+import io.landfall.client.Outcome;
+import io.landfall.local.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/// An earlier copy of a log is sound in every byte, so only its node's note can show that it lacks its end.
+class ShortLogExportTest {
+    @RegisterExtension
+    static final TestCluster fresh = new TestCluster(5);
+
+    @Test
+    void logsThatEndBeforeTheirNotesStopTheImport(@TempDir Path dir) throws IOException {
+        LocalCluster old = LocalCluster.up(dir.resolve("old"), TestCluster.settings(5));
+        try (Landfall client = Landfall.connect(old.addresses()).withDeadline(Await.LIMIT)) {
+            client.createCollection("a");
+            assertThat(client.transact("early", tx -> tx.put("a", "early", 1))).isInstanceOf(Outcome.Committed.class);
+            ImportOutcomesTest.awaitSurvivorsInEveryGroup(old);
+            old.killAll();
+            for (int node : ImportOutcomesTest.SURVIVORS) {
+                Command.run(
+                                Map.of(),
+                                "cp",
+                                "-a",
+                                old.data(node).toString(),
+                                dir.resolve("copy-" + node).toString())
+                        .succeeded();
+            }
+            old.up();
+            assertThat(client.transact("late", tx -> tx.put("a", "late", 1))).isInstanceOf(Outcome.Committed.class);
+            old.killAll();
+            for (int node : ImportOutcomesTest.SURVIVORS) {
+                landfall("export", dir.resolve("copy-" + node), "--to", dir.resolve("export/" + node))
+                        .succeeded();
+            }
+        } finally {
+            NodeLogs.collectAndDestroy(old);
+        }
+
+        try (Stream<Path> files = Files.walk(dir.resolve("export"))) {
+            Command.Result stopped = landfall(Stream.concat(
+                            Stream.of(
+                                    "import",
+                                    "--in-doubt",
+                                    "include",
+                                    "--cluster",
+                                    String.join(",", fresh.nodes().addresses())),
+                            files.filter(Files::isRegularFile))
+                    .toArray());
+
+            assertThat(stopped.exit()).isEqualTo(1);
+            assertThat(stopped.err()).contains("copy of a may lack confirmed writes", "--allow-missing");
+            assertThat(fresh.client().listCollections()).isEmpty();
+        }
+    }
+}
