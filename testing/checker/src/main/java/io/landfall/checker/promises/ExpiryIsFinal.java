@@ -11,13 +11,16 @@ import io.landfall.checker.facts.Facts;
 import java.util.List;
 import java.util.regex.Pattern;
 
-/// Whether anything was pruned too soon depends on the operator's calls, which a history does not hold.
+/// Whether anything was pruned too soon, or a name with a prefix at all, depends on the operator's calls, which a
+/// history does not hold.
 final class ExpiryIsFinal extends Promise {
     private static final Pattern TIMED =
-            Pattern.compile("(?i)[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}(~.*)?");
+            Pattern.compile("(?i)[^~]*[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}(~.*)?");
 
     ExpiryIsFinal() {
-        super("expiry", "Only a finished UUIDv7 name expires. It is then refused to every request, and never runs.");
+        super(
+                "expiry",
+                "Only a finished name that ends in a UUIDv7 expires. It is then refused to every request, and never runs.");
     }
 
     @Override
