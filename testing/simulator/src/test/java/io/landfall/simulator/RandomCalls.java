@@ -3,11 +3,13 @@ package io.landfall.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.api.Answer;
-import io.landfall.api.BackupCollection;
 import io.landfall.api.Call;
 import io.landfall.api.Outcome;
 import io.landfall.api.Reason;
+import io.landfall.core.wire.ClusterVersion;
 import io.landfall.simulator.RestoreModel.Attempt;
+import io.landfall.simulator.RestoreModel.Notes;
+import io.landfall.simulator.RestoreModel.Order;
 import io.landfall.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,13 +24,14 @@ final class RandomCalls {
     private final World world;
     private final RestoreModel model;
     private final List<String> collections = new ArrayList<>();
+    private boolean isFinalized;
 
     RandomCalls(BackupScene scene, RestoreModel model) {
         this.scene = scene;
         this.model = model;
         world = scene.world;
-        scene.access.describe().getCollectionsList().stream()
-                .map(BackupCollection::getName)
+        isFinalized = scene.access.describe().getClusterVersion() == ClusterVersion.HIGHEST;
+        scene.liveCollections().stream()
                 .filter(name -> name.startsWith("plain"))
                 .forEach(collections::add);
         createCollection();
@@ -47,6 +50,7 @@ final class RandomCalls {
                         this::strandOrClose,
                         this::createCollection,
                         this::retain,
+                        this::finalizeOrRemove,
                         () -> scene.pass(world.pick(List.of(1, 5, 30)))))
                 .run();
     }
@@ -56,24 +60,48 @@ final class RandomCalls {
     }
 
     private void createCollection() {
-        collections.add(fresh("plain"));
-        scene.access.create(collections.getLast());
+        create(fresh("plain"));
+    }
+
+    private void create(String collection) {
+        collections.add(collection);
+        scene.access.create(collection);
+        model.record(Order.CREATE, collection);
+    }
+
+    private void finalizeOrRemove() {
+        String collection = world.pick(collections);
+        if (!isFinalized) {
+            scene.finalizeUpgrade();
+            isFinalized = true;
+        } else if (world.chance(0.5)) {
+            scene.erase(collection, "note/");
+            model.record(Order.ERASE_NOTES, collection);
+        } else {
+            Answer answer = scene.call("drop_collection { name: '%s' }".formatted(collection));
+            assertThat(answer.hasCollection()).as("%s", answer).isTrue();
+            model.record(Order.DROP, collection);
+            collections.remove(collection);
+            create(world.chance(0.5) ? collection : fresh("plain"));
+        }
     }
 
     private void retain() {
         int outcomes = world.pick(List.of(0, 0, 20, 90));
         model.namesExpire |= outcomes > 0;
-        scene.retain("outcomes { seconds: %d } feed { seconds: %d } changes { seconds: %d }"
-                .formatted(outcomes, world.pick(List.of(20, 86_400)), world.pick(List.of(0, 0, 20))));
+        boolean prefixedNames = isFinalized && outcomes > 0 && world.chance(0.3);
+        model.prefixedNamesExpire |= prefixedNames;
+        scene.retain("outcomes { seconds: %d } feed { seconds: %d } changes { seconds: %d } prefixed_names: %s"
+                .formatted(outcomes, world.pick(List.of(20, 86_400)), world.pick(List.of(0, 0, 20)), prefixedNames));
     }
 
     private String newName() {
         long millis = scene.cluster.host(0).machine.process().wallMicros() / 1000;
         return world.chance(0.4)
-                ? new UUID(
+                ? world.pick(List.of("", "", "order-"))
+                        + new UUID(
                                 millis << 16 | 0x7000,
                                 Long.MIN_VALUE | world.random().nextLong(1L << 48))
-                        .toString()
                 : fresh("name");
     }
 
@@ -95,7 +123,9 @@ final class RandomCalls {
     }
 
     private Attempt attempt(String id) {
-        return new Attempt(id, world.pick(collections), world.chance(0.3));
+        Notes notes =
+                world.pick(List.of(Notes.PUTS, Notes.PUTS, Notes.LEAVES, isFinalized ? Notes.CLEARS : Notes.LEAVES));
+        return new Attempt(id, world.pick(collections), world.chance(0.3), notes);
     }
 
     private String callFor(Attempt attempt) {
@@ -107,6 +137,11 @@ final class RandomCalls {
                         "ttl { seconds: " + seconds + " } on_expiry { key: 'free' delta: 1 }");
         String actions =
                 "actions { add { key: 'n' delta: 1 } }" + (attempt.holdsForGood() || world.chance(0.5) ? reserve : "");
+        actions += switch (attempt.notes()) {
+            case LEAVES -> "";
+            case PUTS -> Scene.put("note/" + attempt.id(), 1, "");
+            case CLEARS -> "delete_ranges { prefix: 'note/' }";
+        };
         return "submit { id: '%s' atomic: %s %s }"
                 .formatted(attempt.id(), world.chance(0.3), Scene.part(attempt.collection(), actions));
     }
@@ -188,8 +223,8 @@ final class RandomCalls {
 
     private void strandOrClose() {
         if (model.partials().isEmpty() || world.chance(0.3)) {
-            Attempt booking = new Attempt(fresh("booking"), "invoices", false);
-            Attempt rival = new Attempt(fresh("rival"), fresh("capacity"), false);
+            Attempt booking = new Attempt(fresh("booking"), "invoices");
+            Attempt rival = new Attempt(fresh("rival"), fresh("capacity"));
             scene.strand(booking.id(), rival.id(), rival.collection());
             List.of(booking, rival).forEach(each -> model.record(each, scene.lookUp(each.id())));
             return;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Status;
 import io.landfall.api.Answer;
-import io.landfall.api.BackupCollection;
 import io.landfall.api.Entry;
 import io.landfall.api.Outcome;
 import io.landfall.api.Reason;
@@ -19,10 +18,29 @@ import java.util.stream.Stream;
 /// What a cluster must say of each attempt and key, by the manual. Its time counts the things that have happened.
 ///
 /// Each attempt adds 1 to its collection's `n`. One that reserves also takes 1 from `free` until its key under `hold/`
-/// expires.
+/// expires. It may also put a key under `note/`, or delete that whole range.
 final class RestoreModel {
+    enum Notes {
+        LEAVES,
+        PUTS,
+        CLEARS
+    }
+
+    enum Order {
+        CREATE,
+        DROP,
+        ERASE_NOTES
+    }
+
+    /// What the operator has done to a collection.
+    private record Done(Order order, String collection, int time) {}
+
     /// @param holdsForGood whether it puts a key that outlasts the test
-    record Attempt(String id, String collection, boolean holdsForGood) {
+    record Attempt(String id, String collection, boolean holdsForGood, Notes notes) {
+        Attempt(String id, String collection) {
+            this(id, collection, false, Notes.LEAVES);
+        }
+
         String name() {
             return nameOf(id);
         }
@@ -44,7 +62,11 @@ final class RestoreModel {
 
     private final Map<String, Verdict> verdicts = new LinkedHashMap<>();
     private final Map<String, Integer> acknowledgedAt = new HashMap<>();
+    private final List<Done> orders = new ArrayList<>();
     private int now;
+
+    /// Whether those that only end in a UUID have had one.
+    boolean prefixedNamesExpire;
 
     /// Whether outcomes have ever had a retention.
     boolean namesExpire;
@@ -113,13 +135,28 @@ final class RestoreModel {
         assertThat(landed().map(Attempt::name)).doesNotHaveDuplicates();
     }
 
+    void record(Order order, String collection) {
+        orders.add(new Done(order, collection, ++now));
+    }
+
+    /// When that was last done, or 0.
+    private int timeOf(Order order, String collection) {
+        return orders.stream()
+                .filter(each -> each.order == order && each.collection.equals(collection))
+                .mapToInt(Done::time)
+                .max()
+                .orElse(0);
+    }
+
     void acknowledge(String partial) {
         acknowledgedAt.put(partial, ++now);
     }
 
     boolean hasExpired(String id, Answer answer) {
         boolean isRefused = answer.getFailure().getCode() == Status.Code.OUT_OF_RANGE.value();
-        assertThat(!isRefused || (namesExpire && id.contains("-7000-8000-")))
+        assertThat(!isRefused
+                        || ((id.startsWith("order-") ? prefixedNamesExpire : namesExpire)
+                                && id.contains("-7000-8000-")))
                 .as("%s may have expired", id)
                 .isTrue();
         return isRefused;
@@ -128,9 +165,13 @@ final class RestoreModel {
     /// Goes back to a cut. A killed backup may have copied anything after `backedUp`, so there the cluster decides.
     void restore(int cut, int backedUp, BackupScene restored, List<String> listed) {
         acknowledgedAt.values().removeIf(time -> time > cut);
+        // A collection that was created later is there too, and empty, if the backup had heard of it.
+        List<String> live = restored.liveCollections();
+        orders.removeIf(each -> each.time > cut && !(each.order == Order.CREATE && live.contains(each.collection)));
         List<Verdict> later =
                 verdicts.values().stream().filter(each -> each.time > cut).toList();
-        assertThat(listed.stream().filter(id -> !id.startsWith("expiry-") && !id.startsWith(BackupScene.UNNAMED)))
+        assertThat(listed.stream()
+                        .filter(id -> !id.matches("(expiry|drop|erase)-.*") && !id.startsWith(BackupScene.UNNAMED)))
                 .doesNotHaveDuplicates()
                 .isSubsetOf(later.stream()
                         .filter(Verdict::landed)
@@ -182,24 +223,43 @@ final class RestoreModel {
                 .map(Outcome::getId)
                 .containsExactlyInAnyOrderElementsOf(
                         partials().stream().filter(id -> !isClosed(id)).toList());
-        for (BackupCollection collection : scene.access.describe().getCollectionsList()) {
-            checkKeys(scene, collection.getName());
+        List<String> live = scene.liveCollections();
+        live.forEach(collection -> checkKeys(scene, collection));
+        for (Done done : orders) {
+            assertThat(live.contains(done.collection))
+                    .as("%s exists", done.collection)
+                    .isEqualTo(timeOf(Order.CREATE, done.collection) > timeOf(Order.DROP, done.collection));
         }
-        landed().map(Attempt::collection)
+        inEffect()
+                .map(each -> each.attempt.collection)
                 .distinct()
                 .forEach(each -> assertThat(scene.counter(each)).isPositive());
+    }
+
+    /// The landings that no drop has followed, in order.
+    private Stream<Verdict> inEffect() {
+        return verdicts.values().stream()
+                .filter(each -> each.landed() && each.time > timeOf(Order.DROP, each.attempt.collection));
     }
 
     /// Call once every short hold has had its time.
     private void checkKeys(BackupScene scene, String collection) {
         Map<String, Long> expected = new HashMap<>();
-        landed().filter(each -> each.collection.equals(collection)).forEach(each -> {
-            expected.merge("n", 1L, Long::sum);
-            if (each.holdsForGood) {
-                expected.merge("free", -1L, Long::sum);
-                expected.put("hold/" + each.id, 1L);
-            }
-        });
+        inEffect()
+                .filter(verdict -> verdict.attempt.collection.equals(collection))
+                .forEach(verdict -> {
+                    Attempt each = verdict.attempt;
+                    expected.merge("n", 1L, Long::sum);
+                    if (each.notes == Notes.CLEARS) {
+                        expected.keySet().removeIf(key -> key.startsWith("note/"));
+                    } else if (each.notes == Notes.PUTS && verdict.time > timeOf(Order.ERASE_NOTES, collection)) {
+                        expected.put("note/" + each.id, 1L);
+                    }
+                    if (each.holdsForGood) {
+                        expected.merge("free", -1L, Long::sum);
+                        expected.put("hold/" + each.id, 1L);
+                    }
+                });
         Map<String, Long> found = new HashMap<>();
         for (Entry entry : scene.call("scan { collection: '%s' }".formatted(collection))
                 .getScan()

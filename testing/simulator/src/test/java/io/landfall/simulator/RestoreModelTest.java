@@ -4,11 +4,13 @@ import static io.landfall.simulator.BackupSimulationTest.SILENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Throwables;
+import io.landfall.api.BackupCollection;
 import io.landfall.api.BackupRequest;
 import io.landfall.backup.Backup;
 import io.landfall.backup.BackupException;
 import io.landfall.backup.BackupFolder;
 import io.landfall.backup.Target;
+import io.landfall.core.wire.ClusterVersion;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -45,12 +47,20 @@ class RestoreModelTest {
 
         System.out.println(counts);
         assertThat(failures).isEmpty();
-        assertThat(counts).containsKeys("backup_killed", "restore_killed", "undone", "undone_repair", "undone_lapse");
+        assertThat(counts)
+                .containsKeys(
+                        "backup_killed",
+                        "restore_killed",
+                        "undone",
+                        "undone_repair",
+                        "undone_lapse",
+                        "undone_drop",
+                        "restored_a_drop");
     }
 
     private void play(long seed, Path folders) throws IOException {
         RestoreModel model = new RestoreModel();
-        BackupScene scene = new BackupScene(seed);
+        BackupScene scene = new BackupScene(seed, 2, seed % 2 == 0 ? ClusterVersion.FIRST : ClusterVersion.HIGHEST);
         for (int restore = 0; restore < RESTORES; restore++) {
             try (BackupScene old = scene) {
                 Lifetime lifetime = new Lifetime(old, model, folders.resolve("cluster" + restore));
@@ -139,6 +149,10 @@ class RestoreModelTest {
             List<String> undone = restoreThroughKills(next, point);
             undone.forEach(id -> count(
                     id.contains("~repair") ? "undone_repair" : id.startsWith("expiry-") ? "undone_lapse" : "undone"));
+            undone.stream().filter(id -> id.startsWith("drop-")).forEach(_ -> count("undone_drop"));
+            if (next.access.describe().getCollectionsList().stream().anyMatch(BackupCollection::hasDroppedAt)) {
+                count("restored_a_drop");
+            }
             model.restore(point.time, points.getLast().time, next, undone);
             check(next, model);
         }
