@@ -2,14 +2,13 @@ package io.landfall.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -40,6 +39,12 @@ public record Hosts(List<Host> all) {
         public List<String> apis() {
             return IntStream.range(0, nodes).mapToObj(this::api).toList();
         }
+
+        /// To a name server, neither case nor a final dot matters.
+        private boolean isCalled(String other) {
+            CharMatcher marks = CharMatcher.anyOf("[].");
+            return marks.trimFrom(name).equalsIgnoreCase(marks.trimFrom(other));
+        }
     }
 
     public static Hosts read(Path file) {
@@ -53,20 +58,37 @@ public record Hosts(List<Host> all) {
 
     static Hosts parse(List<String> lines) {
         List<Host> hosts = new ArrayList<>();
-        Set<String> names = new HashSet<>();
+        List<String[]> entries = new ArrayList<>();
         for (int number = 1; number <= lines.size(); number++) {
             String line = lines.get(number - 1).replaceAll("^\uFEFF|#.*", "").strip();
             if (line.isEmpty()) {
                 continue;
             }
             try {
-                hosts.add(parseHost(line.split("\\s+", -1)));
-                require(names.add(hosts.getLast().name), "its host is listed twice; give one line more nodes");
+                String[] words = line.split("\\s+", -1);
+                if (HostsSlips.inLine(words, hosts.isEmpty()).orElse(null) instanceof String slip) {
+                    throw new IllegalArgumentException(slip);
+                }
+                Host host = parseHost(words);
+                hosts.forEach(earlier -> requireConsistent(earlier, host));
+                hosts.add(host);
+                entries.add(words);
             } catch (IllegalArgumentException e) {
                 throw new ClusterException("line " + number + " of the hosts file is wrong: " + e.getMessage());
             }
         }
+        if (HostsSlips.inFile(entries).orElse(null) instanceof String slip) {
+            throw new ClusterException("the hosts file " + slip);
+        }
         return new Hosts(List.copyOf(hosts));
+    }
+
+    private static void requireConsistent(Host earlier, Host host) {
+        require(!earlier.isCalled(host.name), "its host is listed twice; give one line more nodes");
+        if (earlier.zone.equalsIgnoreCase(host.zone) && !earlier.zone.equals(host.zone)) {
+            throw new IllegalArgumentException(
+                    "the zones %s and %s would be two; spell them alike".formatted(host.zone, earlier.zone));
+        }
     }
 
     private static Host parseHost(String[] words) {
@@ -74,7 +96,7 @@ public record Hosts(List<Host> all) {
         require(
                 words.length <= 3 && address.matches(),
                 "write HOST[:FIRST-PORT] [ZONE [NODES]], in UTF-8, with an IPv6 address in brackets");
-        require(words.length < 3 || words[2].matches("[1-9]\\d?|100"), "a host runs 1 to 100 nodes");
+        require(words.length < 3 || words[2].matches("[1-9]\\d?|100"), "its third word must be a number of nodes, from 1 to 100, and not " + words[words.length - 1]);
         int port = address.group("port") != null ? Integer.parseInt(address.group("port")) : USUAL_PORT;
         int nodes = words.length > 2 ? Integer.parseInt(words[2]) : 1;
         require(port > 0 && port + LocalSettings.PEER_OFFSET + nodes <= 65536, "its port leaves no room for its nodes");
@@ -83,7 +105,7 @@ public record Hosts(List<Host> all) {
 
     public Host named(String name) {
         return all.stream()
-                .filter(host -> host.name.equals(name) || host.name.equals("[" + name + "]"))
+                .filter(host -> host.isCalled(name))
                 .findFirst()
                 .orElseThrow(() -> new ClusterException(
                         "the hosts file has no line for " + name + "; say which host this is with --name"));
