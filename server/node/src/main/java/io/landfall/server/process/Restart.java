@@ -15,6 +15,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 
 /// Runs this process's command line afresh, under the same pid. To the disk and the peers it is a crash and a start.
 ///
@@ -32,7 +35,16 @@ final class Restart {
     private static final int CLOSE_RANGE_UNSHARE = 2;
     private static final int CLOSE_RANGE_CLOEXEC = 4;
 
+    /// The new process has the nice value of the thread that restarts it, and a merge that meets damage has 19.
+    private static final Executor RESTARTER = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("restart").daemon().factory());
+
     private Restart() {}
+
+    /// Call at the start, since a thread takes the nice value of the one that makes it.
+    static void prepare() {
+        RESTARTER.execute(() -> {});
+    }
 
     /// How many restarts have led to this process.
     static int inARow() {
@@ -50,8 +62,12 @@ final class Restart {
         }
         System.err.println("landfall: this node is restarting: " + reason);
         MishapCount.increment();
+        return CompletableFuture.supplyAsync(() -> attempt(inARow + 1), RESTARTER).join();
+    }
+
+    private static String attempt(int restarts) {
         try {
-            exec(Path.of("/proc/self/exe").toRealPath(), arguments(inARow + 1));
+            exec(Path.of("/proc/self/exe").toRealPath(), arguments(restarts));
             return "this system would not restart it";
         } catch (Throwable e) {
             return "it cannot restart itself here (" + e + ")";

@@ -1,9 +1,11 @@
 package io.landfall.server.process;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.replication.loop.Halt;
 import java.io.IOException;
+import java.lang.invoke.MethodHandle;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -51,10 +53,43 @@ class RestartTest {
         }
     }
 
+    /// A merge that meets damage runs at nice 19, and no process without privileges can get back from there.
+    @Test
+    void aRestartFromAThreadThatGivesWayKeepsTheProcesssPriority() throws Exception {
+        Process child = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "--enable-native-access=ALL-UNNAMED",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Nice.class.getName())
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        try {
+            List<String> values = child.inputReader().lines().toList();
+
+            assertThat(values).hasSize(Restart.MOST_IN_A_ROW + 1).containsOnly(values.getFirst());
+        } finally {
+            child.destroyForcibly();
+        }
+    }
+
+    static final class Nice {
+        private Nice() {}
+
+        public static void main(String[] args) throws Throwable {
+            Restart.prepare();
+            MethodHandle nice = Libc.function("nice", JAVA_INT);
+            System.out.println((int) nice.invokeExact(0));
+            var _ = (int) nice.invokeExact(19);
+            System.out.println(Restart.because("it is a test"));
+        }
+    }
+
     static final class Doomed {
         private Doomed() {}
 
         public static void main(String[] args) throws IOException {
+            Restart.prepare();
             long inherited = inherited(args[0]);
             try (var _ = DataFolder.lock(Path.of(args[0]));
                     var _ = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
