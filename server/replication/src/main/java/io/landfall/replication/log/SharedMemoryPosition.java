@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.sun.security.auth.module.UnixSystem;
+import io.landfall.replication.loop.MachineGeneration;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
@@ -171,7 +172,9 @@ public final class SharedMemoryPosition implements DurablePosition {
             file.close();
             throw e;
         }
-        long thisBoot = boot.getMostSignificantBits() ^ boot.getLeastSignificantBits();
+        // A restored machine has its boot ID back, and a note that is as old as its disk.
+        long thisBoot =
+                boot.getMostSignificantBits() ^ boot.getLeastSignificantBits() ^ MachineGeneration.OF_PROCESS.atStart();
         if (get(BOOT) != thisBoot) {
             select(0);
             set(BOOT, thisBoot);
