@@ -28,8 +28,8 @@ class MemorySnapshotTest {
     void itsNodeStopsAndThenCountsAsRebooted(@TempDir Path folder) throws IOException {
         Path device = folder.resolve("vmclock");
         setGeneration(device, 0);
-        nodes.launchWithEnvironment(index ->
-                index == 2 ? Map.of("JAVA_TOOL_OPTIONS", "-Dlandfall.vmclock=" + device) : Map.of());
+        nodes.launchWithEnvironment(
+                index -> index == 2 ? Map.of("JAVA_TOOL_OPTIONS", "-Dlandfall.vmclock=" + device) : Map.of());
         nodes.kill(2);
         nodes.start(2);
         cluster.awaitFullStrength();

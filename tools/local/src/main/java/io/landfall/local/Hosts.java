@@ -96,7 +96,9 @@ public record Hosts(List<Host> all) {
         require(
                 words.length <= 3 && address.matches(),
                 "write HOST[:FIRST-PORT] [ZONE [NODES]], in UTF-8, with an IPv6 address in brackets");
-        require(words.length < 3 || words[2].matches("[1-9]\\d?|100"), "its third word must be a number of nodes, from 1 to 100, and not " + words[words.length - 1]);
+        require(
+                words.length < 3 || words[2].matches("[1-9]\\d?|100"),
+                "its third word must be a number of nodes, from 1 to 100, and not " + words[words.length - 1]);
         int port = address.group("port") != null ? Integer.parseInt(address.group("port")) : USUAL_PORT;
         int nodes = words.length > 2 ? Integer.parseInt(words[2]) : 1;
         require(port > 0 && port + LocalSettings.PEER_OFFSET + nodes <= 65536, "its port leaves no room for its nodes");

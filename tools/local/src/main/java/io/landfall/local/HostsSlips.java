@@ -16,7 +16,9 @@ final class HostsSlips {
 
     static Optional<String> inLine(String[] words, boolean isFirst) {
         String host = words[0];
-        if (isFirst && HEADING.matcher(host).matches() && !NUMBER.matcher(words[words.length - 1]).matches()) {
+        if (isFirst
+                && HEADING.matcher(host).matches()
+                && !NUMBER.matcher(words[words.length - 1]).matches()) {
             return Optional.of("it looks like a header; begin it with #. If %s is a machine, write `%s:7400`"
                     .formatted(host, host));
         }

@@ -62,7 +62,8 @@ final class Restart {
         }
         System.err.println("landfall: this node is restarting: " + reason);
         MishapCount.increment();
-        return CompletableFuture.supplyAsync(() -> attempt(inARow + 1), RESTARTER).join();
+        return CompletableFuture.supplyAsync(() -> attempt(inARow + 1), RESTARTER)
+                .join();
     }
 
     private static String attempt(int restarts) {

@@ -55,7 +55,7 @@ class RestartTest {
 
     /// A merge that meets damage runs at nice 19, and no process without privileges can get back from there.
     @Test
-    void aRestartFromAThreadThatGivesWayKeepsTheProcesssPriority() throws Exception {
+    void aRestartFromAThreadThatGivesWayKeepsTheNodesPriority() throws Exception {
         Process child = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "--enable-native-access=ALL-UNNAMED",

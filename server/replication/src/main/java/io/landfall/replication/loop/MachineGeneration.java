@@ -93,8 +93,8 @@ public final class MachineGeneration {
     @SuppressWarnings("restricted")
     private static MemorySegment map(Path device) throws Throwable {
         MethodHandle open = libc("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
-        MethodHandle mmap =
-                libc("mmap", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
+        MethodHandle mmap = libc(
+                "mmap", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
         MethodHandle close = libc("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
         try (Arena arena = Arena.ofConfined()) {
             int file = (int) open.invokeExact(arena.allocateFrom(device.toString()), READ_ONLY);
