@@ -31,7 +31,7 @@ import java.util.stream.Stream;
 /// One collection's keys, as `export` writes them and `import` reads them: one JSON object to a line.
 ///
 /// ```
-/// {"landfallExport":4,"cluster":"…","collection":"orders","term":3,"index":120,"revision":57,"underWay":[…]}
+/// {"landfallExport":5,"cluster":"…","collection":"orders","term":3,"index":120,"revision":57,"underWay":[…]}
 /// {"key":"order/81","revision":"1","text":"2 pallets","transaction":"booking-81"}
 /// {"group":17,"records":"AQpib29raW5nLTgx"}
 /// {"keys":1,"sha256":"…"}
@@ -39,7 +39,10 @@ import java.util.stream.Stream;
 ///
 /// The digest covers every earlier line with its newline. The same folder always gives the same file.
 record ExportFile(Path path, int format, Origin origin, List<UnderWay> underWay, long keys, String sha256) {
-    static final int FORMAT = 4;
+    static final int FORMAT = 5;
+
+    /// No earlier one has all that settles outcomes.
+    static final int FIRST_WITH_OUTCOMES = 4;
 
     /// In place of a collection's name, for the file that has the ledger and the catalog. No collection can have it.
     static final String LEDGER = "_ledger";

@@ -10,11 +10,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 
 /// Which of one cluster's exported copies are known to hold all that was confirmed.
 ///
 /// A copy that lags looks like one that had no more work, so the proof is Raft's: a log that a majority of its voters
-/// would elect has every committed entry.
+/// would elect has every committed entry. That holds only for logs that have all they acknowledged, and a log whose
+/// end has vanished looks whole unless its node's note is there. So the majority must have notes. Failing that it
+/// takes every voter's log, and then a write is missing only if a majority of the disks have each lost it.
 final class ExportProof {
     private static final int DIRECTORY = 0;
     private static final BinaryOperator<UnderWay.Restore> LATER = BinaryOperator.maxBy(
@@ -50,14 +53,38 @@ final class ExportProof {
         return electableEnd(DIRECTORY).isPresent();
     }
 
+    /// Whether some group's proof rests on all its voters' logs, for want of notes.
+    boolean trustsUnnotedLogs() {
+        return logs.keySet().stream()
+                .flatMap(group -> best(group).stream())
+                .anyMatch(best -> hasEveryVoter(best) && !hasNotedMajority(best));
+    }
+
     private Optional<UnderWay.Group> electableEnd(int group) {
-        List<UnderWay.Log> known = logs.getOrDefault(group, List.of());
-        List<Integer> nodes = known.stream().map(UnderWay.Log::node).toList();
-        return known.stream()
-                .max(Comparator.comparing(UnderWay.Log::end, BY_LOG_END))
-                .filter(best ->
-                        2 * best.voters().stream().filter(nodes::contains).count()
-                                > best.voters().size())
+        return best(group)
+                .filter(best -> hasNotedMajority(best) || hasEveryVoter(best))
                 .map(UnderWay.Log::end);
+    }
+
+    private Optional<UnderWay.Log> best(int group) {
+        return logs.getOrDefault(group, List.of()).stream().max(Comparator.comparing(UnderWay.Log::end, BY_LOG_END));
+    }
+
+    private boolean hasNotedMajority(UnderWay.Log best) {
+        return 2 * votersWithLogs(best, UnderWay.Log::noted) > best.voters().size();
+    }
+
+    private boolean hasEveryVoter(UnderWay.Log best) {
+        return !best.voters().isEmpty()
+                && votersWithLogs(best, _ -> true) == best.voters().size();
+    }
+
+    private long votersWithLogs(UnderWay.Log best, Predicate<UnderWay.Log> counts) {
+        return logs.getOrDefault(best.end().group(), List.of()).stream()
+                .filter(counts)
+                .map(UnderWay.Log::node)
+                .distinct()
+                .filter(best.voters()::contains)
+                .count();
     }
 }

@@ -5,7 +5,12 @@ import java.util.List;
 
 /// Tells the operator what an [ExportProof] leaves open, and what may come of that.
 final class UnprovenCopies {
-    private static final String WHY = "The files do not show it to be as new as a majority of its group.";
+    private static final String WHY = "To show it complete takes the intact logs of a majority of its group,"
+            + " or of all its members if they were exported after a reboot or on another machine.";
+
+    static final String UNNOTED = "some logs were exported without their nodes' notes, as after a reboot, so nothing"
+            + " shows where they should end. Every member's log is here, so a confirmed write is missing only if most"
+            + " of its group's disks have lost it.";
 
     private UnprovenCopies() {}
 

@@ -81,7 +81,7 @@ class ExportFileTest {
     @Test
     void theFormatIsPinned() throws IOException {
         assertThat(Files.readString(path)).startsWith("""
-                {"landfallExport":4,"cluster":"tide","collection":"orders","term":3,"index":120,"revision":57,"underWay":[\
+                {"landfallExport":5,"cluster":"tide","collection":"orders","term":3,"index":120,"revision":57,"underWay":[\
                 {"kind":"group","group":7,"term":3,"index":120},\
                 {"kind":"staged","ticket":{"shard":1,"term":2,"sequence":3},"id":"three","atomic":true,"revoked":false,"part":{"collection":"orders","actions":[{"put":{"key":"c","int":"1"}}]}},\
                 {"kind":"begun","ticket":{"shard":1,"term":2,"sequence":3},"shard":{"kind":"group","group":1,"term":2,"index":9},"collections":[7,8]},\
@@ -154,8 +154,8 @@ class ExportFileTest {
         String text = Files.readString(path);
         Files.writeString(path, text.substring(text.indexOf('\n') + 1));
         assertRefused(Files.readAllBytes(path), ".* is not a file that `landfall export --to` wrote.*");
-        Files.writeString(path, text.replace("Export\":4", "Export\":5"));
-        assertRefused(Files.readAllBytes(path), ".* has format 5.* run the version that wrote it");
+        Files.writeString(path, text.replace("Export\":5", "Export\":6"));
+        assertRefused(Files.readAllBytes(path), ".* has format 6.* run the version that wrote it");
     }
 
     private void assertRefused(byte[] content, String pattern) throws IOException {

@@ -13,6 +13,7 @@ class ExportProofTest {
     private static final Group LATE = new Group(7, 2, 20);
 
     private final ExportProof proof = new ExportProof();
+    private boolean areNoted = true;
 
     @Test
     void aMajorityProvesOnlyACopyThatIsAsNewAsItsBestLog() {
@@ -44,6 +45,22 @@ class ExportProofTest {
     }
 
     @Test
+    void logsWithoutNotesProveNothingUnlessNoVoterIsMissing() {
+        logs(EARLY, FIVE, 0, 1);
+        areNoted = false;
+        logs(EARLY, FIVE, 2, 3);
+        assertThat(proof.covers(EARLY)).isFalse();
+
+        logs(EARLY, FIVE, 4);
+        assertThat(proof.covers(EARLY)).isTrue();
+        assertThat(proof.trustsUnnotedLogs()).isTrue();
+
+        areNoted = true;
+        logs(EARLY, FIVE, 4);
+        assertThat(proof.trustsUnnotedLogs()).isFalse();
+    }
+
+    @Test
     void theNewestCatalogSaysWhetherARestoreHadEnded() {
         proof.consider(List.of(new UnderWay.Restore(8, true), new UnderWay.Restore(7, false)));
         assertThat(proof.wasBeingRestored()).isTrue();
@@ -54,7 +71,7 @@ class ExportProofTest {
 
     private void logs(Group end, List<Integer> voters, int... nodes) {
         for (int node : nodes) {
-            proof.consider(List.of(new UnderWay.Log(end, node, voters)));
+            proof.consider(List.of(new UnderWay.Log(end, node, voters, areNoted)));
         }
     }
 }

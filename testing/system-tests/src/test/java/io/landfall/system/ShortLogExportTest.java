@@ -11,17 +11,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// An earlier copy of a log is sound in every byte, so only its node's note can show that it lacks its end.
 class ShortLogExportTest {
     @RegisterExtension
     static final TestCluster fresh = new TestCluster(5);
 
-    @Test
-    void logsThatEndBeforeTheirNotesStopTheImport(@TempDir Path dir) throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void logsThatLackTheirEndsStopTheImport(boolean afterAReboot, @TempDir Path dir) throws IOException {
         LocalCluster old = LocalCluster.up(dir.resolve("old"), TestCluster.settings(5));
         try (Landfall client = Landfall.connect(old.addresses()).withDeadline(Await.LIMIT)) {
             client.createCollection("a");
@@ -41,6 +43,9 @@ class ShortLogExportTest {
             assertThat(client.transact("late", tx -> tx.put("a", "late", 1))).isInstanceOf(Outcome.Committed.class);
             old.killAll();
             for (int node : ImportOutcomesTest.SURVIVORS) {
+                if (afterAReboot) {
+                    old.forgetPosition(node);
+                }
                 landfall("export", dir.resolve("copy-" + node), "--to", dir.resolve("export/" + node))
                         .succeeded();
             }

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 
 /// Decides which staged parts of exported copies land, much as a new coordinator would, from all that the surviving
 /// folders know. Unlike a coordinator, it may be looking at copies that lack committed entries.
@@ -54,6 +55,13 @@ public final class StagedVerdicts {
     private final Map<Bytes, Ticket> lastTickets = new HashMap<>();
     private final Map<Ticket, LedgerView> ledger = new HashMap<>();
     private final Map<Integer, Group> newestCopies = new HashMap<>();
+    private final Map<Integer, Group> chosenCopies = new HashMap<>();
+    private final Predicate<Group> isComplete;
+
+    /// @param isComplete whether a copy that ends there is known to have every committed entry
+    public StagedVerdicts(Predicate<Group> isComplete) {
+        this.isComplete = isComplete;
+    }
 
     /// Takes in what any file says.
     public void consider(List<UnderWay> facts) {
@@ -89,7 +97,9 @@ public final class StagedVerdicts {
     public void choose(List<UnderWay> copy) {
         int group = groupOf(copy);
         for (UnderWay fact : copy) {
-            if (fact instanceof Staged part) {
+            if (fact instanceof Group end) {
+                chosenCopies.put(group, end);
+            } else if (fact instanceof Staged part) {
                 stagedIn.computeIfAbsent(part.ticket(), _ -> new HashSet<>()).add(group);
                 lastTickets.merge(part.parsedId().name(), part.ticket(), BinaryOperator.maxBy(Ticket::compareTo));
             } else if (fact instanceof Receipt receipt && !receipt.committed()) {
@@ -188,20 +198,33 @@ public final class StagedVerdicts {
         if (!part.atomic() || refused.contains(ticket)) {
             return Verdict.LEFT_OUT;
         }
-        Verdict unsettled = dispensable.contains(ticket) ? Verdict.LEFT_OUT : Verdict.IN_DOUBT;
-        if (view == null) {
-            return unsettled;
-        }
         Group newest = newestCopies.get(ticket.shard());
-        boolean isCurrent = newest == null || BY_LOG_END.compare(view.shard, newest) >= 0;
-        if (isCurrent && view.fact instanceof Ended) {
-            return Verdict.LEFT_OUT; // An older copy's loss may have been overwritten.
+        // An older copy's loss may have been overwritten.
+        UnderWay current =
+                view != null && (newest == null || BY_LOG_END.compare(view.shard, newest) >= 0) ? view.fact : null;
+        if (current instanceof Ended) {
+            return Verdict.LEFT_OUT;
         }
-        return isCurrent && view.fact instanceof Begun begun && isWhole(begun) ? Verdict.LANDS : unsettled;
+        List<Integer> lacking = current instanceof Begun begun ? lacking(begun) : List.of(group);
+        if (lacking.isEmpty()) {
+            return Verdict.LANDS;
+        }
+        // A ticket that was confirmed is open in its shard until each part has landed, and has a part or a receipt
+        // in each collection until then. So complete copies refute it, whether it is not open or lacks a part.
+        boolean isRefuted =
+                newest != null && isComplete.test(newest) && lacking.stream().anyMatch(this::hasCompleteCopy);
+        return isRefuted || dispensable.contains(ticket) ? Verdict.LEFT_OUT : Verdict.IN_DOUBT;
     }
 
-    /// A collection that has no copy here may have refused its part.
-    private boolean isWhole(Begun begun) {
-        return begun.collections().stream().allMatch(stagedIn.getOrDefault(begun.ticket(), Set.of())::contains);
+    /// The collections in which it is not staged. One that has no copy here may have refused its part.
+    private List<Integer> lacking(Begun begun) {
+        Set<Integer> staged = stagedIn.getOrDefault(begun.ticket(), Set.of());
+        return begun.collections().stream()
+                .filter(each -> !staged.contains(each))
+                .toList();
+    }
+
+    private boolean hasCompleteCopy(int group) {
+        return chosenCopies.get(group) instanceof Group copy && isComplete.test(copy);
     }
 }

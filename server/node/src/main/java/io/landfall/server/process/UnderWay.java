@@ -26,7 +26,8 @@ public sealed interface UnderWay {
     /// The node's log of that group ends here, and as far as its disk shows, has all that it has acknowledged.
     ///
     /// @param voters of that log's latest configuration
-    record Log(Group end, int node, List<Integer> voters) implements UnderWay {}
+    /// @param noted whether the node's note shows that too. Never in format 4
+    record Log(Group end, int node, List<Integer> voters, boolean noted) implements UnderWay {}
 
     /// Whether a restore or an import had begun and not ended, as of that many of the directory's events.
     record Restore(int version, boolean unfinished) implements UnderWay {}

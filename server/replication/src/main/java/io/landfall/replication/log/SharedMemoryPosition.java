@@ -102,13 +102,13 @@ public final class SharedMemoryPosition implements DurablePosition {
         }
     }
 
-    /// How far a node's log has been durable, by the notes that this process may read, or 0. It changes nothing.
-    /// Any user's note counts, since a false one can only make a whole log look short.
-    public static long notedEnd(String cluster, int node) throws IOException {
+    /// The furthest of a node's notes that this process may read. It changes nothing. Any user's note counts, since
+    /// a false one lacks the log's history, and so can only make a whole log look short.
+    public static @Nullable Mark furthest(String cluster, int node) throws IOException {
         if (!Files.isDirectory(FOLDER)) {
-            return 0;
+            return null;
         }
-        long end = 0;
+        Mark furthest = null;
         try (DirectoryStream<Path> notes = Files.newDirectoryStream(FOLDER, prefix(cluster) + node + ANY_SUFFIX)) {
             for (Path note : notes) {
                 if (Files.isRegularFile(note, NOFOLLOW_LINKS)
@@ -118,11 +118,13 @@ public final class SharedMemoryPosition implements DurablePosition {
                             .order(ByteOrder.nativeOrder())
                             .asLongBuffer();
                     Mark mark = selected(index -> saved.get((int) index));
-                    end = Math.max(end, mark == null ? 0 : mark.end());
+                    if (mark != null && (furthest == null || mark.end() > furthest.end())) {
+                        furthest = mark;
+                    }
                 }
             }
         }
-        return end;
+        return furthest;
     }
 
     /// Deletes the notes of a cluster's nodes on this machine, as a power cut would.

@@ -102,15 +102,15 @@ class LogFolderTest {
         assertThat(found).isEqualTo(DAMAGED);
     }
 
+    /// `import` counts such a log only if every other voter's is there too.
     @Test
-    void knownIssueButNotOneWithNoNoteWhoseLastBlockLeftNoTrace() throws IOException {
+    void oneWithNoNoteWhoseLastBlockLeftNoTraceIsUnconfirmed() throws IOException {
         Files.write(segment(2), Arrays.copyOf(Files.readAllBytes(segment(2)), Segment.HEADER_BYTES));
         replayed.clear();
 
-        var verdict = assertThat(FileSharedLog.inspect(folder, (_, block) -> replayed.add(block.readInt())));
-
+        assertThat(FileSharedLog.inspect(folder, (_, block) -> replayed.add(block.readInt())))
+                .isEqualTo(UNCONFIRMED);
         assertThat(replayed).containsExactly(1, 2);
-        assertThatThrownBy(() -> verdict.isEqualTo(DAMAGED)).isInstanceOf(AssertionError.class);
     }
 
     @Test
