@@ -3,7 +3,6 @@ package io.landfall.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.io.StringReader;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,13 +14,15 @@ import java.security.interfaces.ECPublicKey;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.security.spec.X509EncodedKeySpec;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x9.X9ObjectIdentifiers;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.util.io.pem.PemObject;
-import org.bouncycastle.util.io.pem.PemReader;
 import org.bouncycastle.util.io.pem.PemWriter;
 
 /// Keys and certificates in files. An error names the file, and never shows what is in it.
@@ -29,6 +30,13 @@ final class Pem {
     static final String CERTIFICATE = "CERTIFICATE";
     static final String PRIVATE_KEY = "PRIVATE KEY";
     static final String PUBLIC_KEY = "PUBLIC KEY";
+
+    private static final Pattern BLOCK =
+            Pattern.compile("-----BEGIN ([A-Z0-9 ]{1,40})-----([A-Za-z0-9+/=\\s]*+)-----END \\1-----");
+
+    /// What is left of a boundary. Other text between blocks is a comment, as OpenSSL writes them.
+    private static final Pattern FRAGMENT =
+            Pattern.compile("-----[BE]|-\\z|(BEGIN|END) [A-Z0-9 ]{0,40}(CERTIFICATE|KEY)");
 
     private interface Parser<T> {
         T parse(byte[] der) throws GeneralSecurityException, IOException;
@@ -59,22 +67,47 @@ final class Pem {
                 (ECPublicKey) KeyFactory.getInstance("EC").generatePublic(new X509EncodedKeySpec(der)));
     }
 
+    /// Reads every block, or none. A library's reader goes by lines, and skips what it does not take for a boundary.
     private static <T> List<T> read(Path file, String type, Parser<T> parser) throws IOException {
         List<T> found = new ArrayList<>();
         String text = new String(Files.readAllBytes(file), UTF_8).replace("\uFEFF", "");
-        try (PemReader reader = new PemReader(new StringReader(text))) {
-            for (PemObject next = reader.readPemObject(); next != null; next = reader.readPemObject()) {
-                if (next.getType().equals(type)) {
-                    found.add(parser.parse(next.getContent()));
+        Matcher block = BLOCK.matcher(text);
+        int end = 0;
+        for (; block.find(); end = block.end()) {
+            requireNoFragment(file, text, end, block.start());
+            String label = block.group(1);
+            if (label.equals(type)) {
+                try {
+                    found.add(parser.parse(
+                            Base64.getDecoder().decode(block.group(2).replaceAll("\\s", ""))));
+                } catch (GeneralSecurityException | IOException | RuntimeException _) {
+                    throw damaged(file, text, block.start(), "its " + type + " cannot be read");
                 }
+            } else if (label.endsWith(type)) {
+                throw new IOException("%s has a block of the kind %s at line %d: convert it to a plain %s"
+                        .formatted(file, label, lineOf(text, block.start()), type));
             }
-        } catch (GeneralSecurityException | IOException | IllegalArgumentException | IllegalStateException _) {
-            found.clear();
         }
+        requireNoFragment(file, text, end, text.length());
         if (found.isEmpty()) {
             throw new IOException(file + " is damaged, or holds no " + type + " in PEM form and UTF-8");
         }
         return found;
+    }
+
+    private static void requireNoFragment(Path file, String text, int from, int to) throws IOException {
+        Matcher fragment = FRAGMENT.matcher(text).region(from, to);
+        if (fragment.find()) {
+            throw damaged(file, text, fragment.start(), "a block is cut short, or has characters that no block has");
+        }
+    }
+
+    private static IOException damaged(Path file, String text, int at, String why) {
+        return new IOException("%s is damaged at line %d: %s. Copy it again".formatted(file, lineOf(text, at), why));
+    }
+
+    private static long lineOf(String text, int at) {
+        return text.substring(0, at + 1).lines().count();
     }
 
     static void write(Path file, String type, byte[] der) throws IOException {
