@@ -70,7 +70,7 @@ class Cluster:
         self.authority = str(keys / "ca.crt")
         self.environment.update(LANDFALL_CA=self.authority, LANDFALL_TOKEN_FILE=str(keys / "admin.token"))
         self.node_options = [*self.node_options, "--security", keys / "nodes" / self.host]
-        options = {name: [*token["grants"], *(["--ids", token["ids"]] if "ids" in token else [])]
+        options = {name: [*token["grants"], *(["--ids", token["ids"]] if "ids" in token else ["--any-ids"])]
                    for name, token in tokens.items()} | {"expired": ["admin", "--life", "1s"]}
         self.token_ids = {name: json.loads(subprocess.check_output(
             [self.landfall, "token", "create", name, *words, "--authority", keys, "--out", keys / f"{name}.token",

@@ -10,6 +10,7 @@ import io.landfall.local.ClusterException;
 import io.landfall.local.Health;
 import io.landfall.security.Authority;
 import io.landfall.security.Grant;
+import io.landfall.security.IdScope;
 import io.landfall.security.Secrets;
 import io.landfall.security.Token;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -52,14 +54,40 @@ final class TokenCommand {
                 names = "--ids",
                 converter = NotEmpty.class,
                 paramLabel = "PREFIX",
-                description = "It may submit or resolve only such IDs.")
+                description = "It may use only IDs that start with this.")
         String idPrefix = "";
+
+        @Option(
+                names = "--own-ids",
+                description = "It may use random UUIDs, and IDs that start as a write grant does (the default).")
+        boolean ownIds;
+
+        @Option(names = "--any-ids", description = "It may use any ID, even one that another application has yet to.")
+        boolean anyIds;
 
         @Option(names = "--life", paramLabel = "TIME", description = "As in 30s, 15m, 12h or 90d (the default).")
         String life = "90d";
 
         @Option(names = "--out", required = true, paramLabel = "FILE", description = "Where to write the token.")
         Path out = Path.of("");
+
+        /// Empty if no option says.
+        Optional<IdScope> ids() {
+            List<IdScope> chosen = new ArrayList<>();
+            if (!idPrefix.isEmpty()) {
+                chosen.add(new IdScope.Prefix(idPrefix));
+            }
+            if (ownIds) {
+                chosen.add(IdScope.OWN);
+            }
+            if (anyIds) {
+                chosen.add(IdScope.ANY);
+            }
+            if (chosen.size() > 1) {
+                throw new IllegalArgumentException("give only one of --ids, --own-ids and --any-ids");
+            }
+            return chosen.stream().findFirst();
+        }
 
         Duration life() {
             if (!life.matches("[1-9][0-9]{0,4}[smhd]")) {
@@ -72,13 +100,43 @@ final class TokenCommand {
     @Command(description = "Signs a new token. The cluster need not be running.")
     void create(@Mixin Folder folder, @Mixin Terms terms) throws IOException, GeneralSecurityException {
         List<Grant> grants = terms.grants.stream().map(Grant::parse).toList();
-        Authority.Issued issued = Authority.open(folder.path).issue(terms.name, grants, terms.idPrefix, terms.life());
+        Authority authority = Authority.open(folder.path);
+        if (terms.ids().isEmpty()) {
+            requireSameIds(authority.issued(), terms.name, grants);
+        }
+        Authority.Issued issued =
+                authority.issue(terms.name, grants, terms.ids().orElse(IdScope.OWN), terms.life());
         Secrets.write(terms.out, issued.secret() + "\n");
         Token token = issued.token();
         System.out.println(
                 folder.json
                         ? json(token)
-                        : "Token %s is in %s, and expires at %s.".formatted(token.id(), terms.out, token.expires()));
+                        : "Token %s is in %s, and expires at %s.%s"
+                                .formatted(token.id(), terms.out, token.expires(), idsOf(token)));
+    }
+
+    /// A replacement that narrowed an application's IDs by default would stop it, long after this command had ended.
+    private static void requireSameIds(List<Token> issued, String name, List<Grant> grants) {
+        Optional<Token> replaced = issued.reversed().stream()
+                .filter(token -> token.name().equals(name) && token.allowsSomewhere(Grant.Level.WRITE))
+                .findFirst();
+        boolean writes = grants.stream().anyMatch(Grant::writes);
+        if (writes
+                && replaced.isPresent()
+                && replaced.get().ids() instanceof IdScope.Prefix(String prefix)
+                && !IdScope.OWN.covers(prefix, grants)) {
+            throw new IllegalArgumentException(
+                    "the last token of '%s' could use %s, so say which this one may: --ids PREFIX if the application's IDs all start alike, --own-ids if they are random UUIDs or start as its write grants do, or --any-ids, which lets it take other applications' IDs too"
+                            .formatted(name, prefix.isEmpty() ? "any ID" : "the IDs that start with '" + prefix + "'"));
+        }
+    }
+
+    private static String idsOf(Token token) {
+        List<String> prefixes = token.idPrefixes();
+        return prefixes.isEmpty() || prefixes.contains("")
+                ? ""
+                : " (IDs from " + String.join(" or ", prefixes)
+                        + (token.ids().equals(IdScope.OWN) ? ", or random UUIDs)" : ")");
     }
 
     @Command(description = "Lists every token that the authority has signed, revoked or not.")
@@ -91,8 +149,7 @@ final class TokenCommand {
         String row = "%-18s%-22s%-20s %s%n";
         System.out.printf(row, "ID", "EXPIRES", "NAME", "GRANTS");
         for (Token token : tokens) {
-            String ids = token.idPrefix().isEmpty() ? "" : " (IDs from " + token.idPrefix() + ")";
-            System.out.printf(row, token.id(), token.expires(), token.name(), token.scope() + ids);
+            System.out.printf(row, token.id(), token.expires(), token.name(), token.scope() + idsOf(token));
         }
     }
 
@@ -102,7 +159,8 @@ final class TokenCommand {
                 .put("id", token.id())
                 .put("name", token.name())
                 .put("grants", token.scope())
-                .put("ids", token.idPrefix())
+                .put("ids", token.ids() instanceof IdScope.Prefix(String prefix) ? prefix : "")
+                .put("ownIds", token.ids().equals(IdScope.OWN))
                 .put("expires", token.expires().toString());
     }
 

@@ -31,6 +31,10 @@ public record Grant(Level level, String prefix) {
         return new Grant(Level.valueOf(parts.group(1).toUpperCase(Locale.ROOT)), prefix == null ? "" : prefix);
     }
 
+    public boolean writes() {
+        return allows(Level.WRITE, prefix);
+    }
+
     boolean allows(Level wanted, String collection) {
         return level.compareTo(wanted) >= 0 && collection.startsWith(prefix);
     }

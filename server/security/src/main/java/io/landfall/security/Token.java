@@ -6,13 +6,14 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.Date;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 
 /// What a token says. None of this is secret: the secret is the signed text, which is never kept.
 ///
 /// @param id names it for revocation
-/// @param idPrefix the transaction IDs that it may submit or resolve start with this
-public record Token(String id, String name, List<Grant> grants, String idPrefix, Instant expires) {
+/// @param made the start of 1970 for a token that does not say
+public record Token(String id, String name, List<Grant> grants, IdScope ids, Instant made, Instant expires) {
     /// Stands for every collection, since only a grant without a prefix covers it.
     public static final String EVERYWHERE = "";
 
@@ -31,6 +32,21 @@ public record Token(String id, String name, List<Grant> grants, String idPrefix,
         return grants.stream().anyMatch(grant -> grant.allows(level, grant.prefix()));
     }
 
+    public boolean mayBeFirstToUse(String transactionId) {
+        return ids.covers(transactionId, grants);
+    }
+
+    /// What the IDs that it may be the first to use start with, apart from those that nobody can guess.
+    public List<String> idPrefixes() {
+        return ids instanceof IdScope.Prefix(String prefix)
+                ? List.of(prefix)
+                : grants.stream()
+                        .filter(Grant::writes)
+                        .map(Grant::prefix)
+                        .distinct()
+                        .toList();
+    }
+
     public String scope() {
         return grants.stream().map(Grant::toString).collect(Collectors.joining(" "));
     }
@@ -41,7 +57,9 @@ public record Token(String id, String name, List<Grant> grants, String idPrefix,
                 .jwtID(id)
                 .subject(name)
                 .claim("scope", scope())
-                .claim("ids", idPrefix)
+                .claim("ids", ids instanceof IdScope.Prefix(String prefix) ? prefix : "")
+                .claim("own_ids", ids.equals(IdScope.OWN))
+                .claim("made_ms", made.toEpochMilli())
                 .expirationTime(Date.from(expires))
                 .build();
     }
@@ -62,7 +80,8 @@ public record Token(String id, String name, List<Grant> grants, String idPrefix,
                 claims.getJWTID(),
                 claims.getSubject(),
                 grants,
-                ids,
+                Boolean.TRUE.equals(claims.getBooleanClaim("own_ids")) ? IdScope.OWN : new IdScope.Prefix(ids),
+                Instant.ofEpochMilli(Objects.requireNonNullElse(claims.getLongClaim("made_ms"), 0L)),
                 claims.getExpirationTime().toInstant());
     }
 }

@@ -16,6 +16,7 @@ import io.landfall.api.Outcome;
 import io.landfall.api.PartialsResponse;
 import io.landfall.security.Authority;
 import io.landfall.security.Grant;
+import io.landfall.security.IdScope;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -295,7 +296,8 @@ class PermissionsTest {
 
     @Test
     void aStreamShowsNothingThatCameAfterItsTokenWasRevoked() throws Exception {
-        Authority.Issued reader = secured.authority.issue("reader", List.of(Grant.parse("read")), "", SecuredNode.DAY);
+        Authority.Issued reader =
+                secured.authority.issue("reader", List.of(Grant.parse("read")), IdScope.ANY, SecuredNode.DAY);
         secured.node.script = call -> {
             boolean later = call.getChanges().hasWait();
             if (later) {

@@ -11,6 +11,7 @@ import com.linecorp.armeria.common.RequestHeadersBuilder;
 import io.grpc.Status;
 import io.landfall.security.Authority;
 import io.landfall.security.Grant;
+import io.landfall.security.IdScope;
 import io.landfall.security.KeyFolder;
 import io.landfall.security.NodeKeys;
 import java.io.IOException;
@@ -50,9 +51,13 @@ final class SecuredNode implements AutoCloseable {
 
     /// As an `Authorization` header.
     String bearer(String idPrefix, String... grants) throws IOException, GeneralSecurityException {
+        return bearer(new IdScope.Prefix(idPrefix), grants);
+    }
+
+    String bearer(IdScope ids, String... grants) throws IOException, GeneralSecurityException {
         return "Bearer "
                 + authority
-                        .issue("test", Arrays.stream(grants).map(Grant::parse).toList(), idPrefix, DAY)
+                        .issue("test", Arrays.stream(grants).map(Grant::parse).toList(), ids, DAY)
                         .secret();
     }
 

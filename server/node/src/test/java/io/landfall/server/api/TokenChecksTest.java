@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.linecorp.armeria.common.HttpMethod;
 import io.landfall.security.Authority;
 import io.landfall.security.Grant;
+import io.landfall.security.IdScope;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -38,7 +39,7 @@ class TokenChecksTest {
 
     @Test
     void aTokenEndsByTheClustersClocksThoughThisNodesIsBehind() throws Exception {
-        var issued = secured.authority.issue("test", List.of(Grant.parse("admin")), "", SecuredNode.DAY);
+        var issued = secured.authority.issue("test", List.of(Grant.parse("admin")), IdScope.ANY, SecuredNode.DAY);
         secured.node.agreedMillis = issued.token().expires().toEpochMilli() - 1;
         assertThat(askWith(issued.secret()).code()).isEqualTo(OK);
 
@@ -64,8 +65,8 @@ class TokenChecksTest {
 
     @Test
     void afterAForgedTokenNoSignatureIsCheckedAheadOfAKnownCaller() throws Exception {
-        var known = secured.authority.issue("known", List.of(Grant.parse("admin")), "", SecuredNode.DAY);
-        var fresh = secured.authority.issue("fresh", List.of(Grant.parse("admin")), "", SecuredNode.DAY);
+        var known = secured.authority.issue("known", List.of(Grant.parse("admin")), IdScope.ANY, SecuredNode.DAY);
+        var fresh = secured.authority.issue("fresh", List.of(Grant.parse("admin")), IdScope.ANY, SecuredNode.DAY);
         assertThat(sendAtOnce(List.of("Bearer " + known.secret()))).containsExactly(200);
         secured.node.judged.clear();
 
