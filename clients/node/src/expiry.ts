@@ -2,7 +2,10 @@
 import { type Duration, durationFromMs } from "@bufbuild/protobuf/wkt";
 import { requireInteger, requireOnly, requireText } from "./exact.js";
 
-/** When a key expires, and what is then added to other keys, exactly once. Any later write of the key cancels that. */
+/**
+ * When a key expires, and what is then added to other keys, exactly once. A later write of the key cancels that, and if
+ * there are adds it must say so, with `cancelExpiry`.
+ */
 export interface Expiry {
   ttlMs: number;
   onExpiry?: { collection: string; key: string; delta: bigint }[];

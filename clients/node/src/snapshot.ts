@@ -77,7 +77,7 @@ async function writtenSince(
     const { changes } = expect("changes", await ask({ case: "changes", value: { ...request, cluster } }));
     for (const { revision, transaction, writes } of changes) {
       after = revision;
-      for (const { key, value, delta } of writes) {
+      for (const { key, value, delta, expiry } of writes) {
         const outside = addedOutside.get(key);
         if (revision > through && !later.has(revision)) {
           addedOutside.set(key, (outside ?? 0n) + (delta ?? 0n));
@@ -87,7 +87,7 @@ async function writtenSince(
         } else {
           written.set(
             key,
-            create(EntrySchema, value.case === "deleted" ? { key } : { key, revision, transaction, value }),
+            create(EntrySchema, value.case === "deleted" ? { key } : { key, revision, transaction, value, expiry }),
           );
         }
       }

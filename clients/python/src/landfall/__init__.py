@@ -10,7 +10,6 @@ from landfall._outcomes import (
     Attempt,
     Committed,
     Delete,
-    ExpiryAdd,
     Fate,
     FateState,
     FollowedPartial,
@@ -24,7 +23,7 @@ from landfall._outcomes import (
     Put,
     Reason,
 )
-from landfall._values import Change, Entry, Reading, Value
+from landfall._values import Change, Entry, ExpiryAdd, KeyExpiry, Reading, Value
 
 __all__ = [
     "Add",
@@ -41,6 +40,7 @@ __all__ = [
     "Fate",
     "FateState",
     "FollowedPartial",
+    "KeyExpiry",
     "Landed",
     "Landfall",
     "LandfallError",

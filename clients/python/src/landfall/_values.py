@@ -1,12 +1,33 @@
 """What collections hold, and the checks that keep a mistaken argument from being stored as something else."""
 
 from collections.abc import Iterable
+from datetime import datetime, timezone
 from typing import NamedTuple, TypeAlias
 
 from landfall.v1 import landfall_pb2 as pb
 
 Value: TypeAlias = str | bytes | int
 """Text, bytes, or a signed 64-bit integer."""
+
+
+class ExpiryAdd(NamedTuple):
+    """What is added to another key when one expires."""
+
+    collection: str
+    key: str
+    delta: int
+
+
+class KeyExpiry(NamedTuple):
+    """When a key expires, and what it then gives back."""
+
+    ttl: float
+    """In seconds, as it was put."""
+    deadline: datetime | None
+    """The key is deleted soon after this. Time without a leader moves it later."""
+    on_expiry: tuple[ExpiryAdd, ...]
+    withheld_adds: int
+    """How many more adds there are, in collections that this token may not read."""
 
 
 class Entry(NamedTuple):
@@ -17,6 +38,15 @@ class Entry(NamedTuple):
     revision: int
     transaction: str
     """The ID of the transaction that last wrote the key."""
+
+    @property
+    def expiry(self) -> KeyExpiry | None:
+        """None if the key does not expire. It is no part of the tuple, since two reads may differ in the deadline."""
+        return getattr(self, "_expiry", None)
+
+
+class _ExpiringEntry(Entry):
+    _expiry: KeyExpiry
 
 
 class Reading(NamedTuple):
@@ -35,6 +65,15 @@ class Change(NamedTuple):
     writes: dict[str, Value | None]
     """What each key became. An add shows the sum, and a delete None."""
 
+    @property
+    def expiries(self) -> dict[str, KeyExpiry]:
+        """Of those keys that were put with a ttl. As with `Entry.expiry`, it is no part of the tuple."""
+        return getattr(self, "_expiries", {})
+
+
+class _ExpiringChange(Change):
+    _expiries: dict[str, KeyExpiry]
+
 
 def value_of(message: pb.Entry | pb.Write | pb.Put) -> Value | None:
     kind = message.WhichOneof("value")
@@ -42,11 +81,31 @@ def value_of(message: pb.Entry | pb.Write | pb.Put) -> Value | None:
 
 
 def entries_of(entries: Iterable[pb.Entry]) -> list[Entry]:
-    return [Entry(each.key, value_of(each), each.revision, each.transaction) for each in entries]
+    return [entry_of(each, each.revision, each.transaction) for each in entries]
+
+
+def entry_of(found: pb.Entry | pb.Write, revision: int, transaction: str) -> Entry:
+    if not found.HasField("expiry"):
+        return Entry(found.key, value_of(found), revision, transaction)
+    entry = _ExpiringEntry(found.key, value_of(found), revision, transaction)
+    entry._expiry = expiry_of(found.expiry)
+    return entry
+
+
+def expiry_of(expiry: pb.KeyExpiry) -> KeyExpiry:
+    deadline = expiry.deadline.ToDatetime(timezone.utc) if expiry.HasField("deadline") else None
+    adds = tuple(ExpiryAdd(add.collection, add.key, add.delta) for add in expiry.on_expiry)
+    return KeyExpiry(expiry.ttl.ToMilliseconds() / 1000, deadline, adds, expiry.withheld_adds)
 
 
 def change_of(change: pb.Change) -> Change:
-    return Change(change.revision, change.transaction, {write.key: value_of(write) for write in change.writes})
+    plain = Change(change.revision, change.transaction, {write.key: value_of(write) for write in change.writes})
+    expiries = {write.key: expiry_of(write.expiry) for write in change.writes if write.HasField("expiry")}
+    if not expiries:
+        return plain
+    expiring = _ExpiringChange(*plain)
+    expiring._expiries = expiries
+    return expiring
 
 
 def require_text(what: str, text: object) -> str:

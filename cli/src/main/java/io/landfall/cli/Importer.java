@@ -185,7 +185,11 @@ final class Importer {
         Part.Builder deletions = Part.newBuilder().setCollection(part.getCollection());
         for (Entry found : landfall.read(part.getCollection(), keys).getEntriesList()) {
             deletions.addChecks(Check.newBuilder().setKey(found.getKey()).setRevision(found.getRevision()));
-            deletions.addActionsBuilder().getDeleteBuilder().setKey(found.getKey());
+            deletions
+                    .addActionsBuilder()
+                    .getDeleteBuilder()
+                    .setKey(found.getKey())
+                    .setCancelExpiry(true);
         }
         if (landfall.fate(name).filter(fate -> fate.state() == State.LOST).isPresent()) {
             var _ = landfall.submit(Transaction.newBuilder()
@@ -214,8 +218,8 @@ final class Importer {
         return part.build();
     }
 
-    private static Action put(String collection, Entry entry, Map<ByteString, Put> expiries) {
-        Put.Builder put = Put.newBuilder().setKeyBytes(entry.getKeyBytes());
+    private Action put(String collection, Entry entry, Map<ByteString, Put> expiries) {
+        Put.Builder put = Put.newBuilder().setKeyBytes(entry.getKeyBytes()).setCancelExpiry(overwrite);
         put.mergeFrom(expiries.getOrDefault(entry.getKeyBytes(), Put.getDefaultInstance()));
         switch (entry.getValueCase()) {
             case TEXT -> put.setTextBytes(entry.getTextBytes());

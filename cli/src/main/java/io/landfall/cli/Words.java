@@ -2,17 +2,20 @@ package io.landfall.cli;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Durations;
+import com.google.protobuf.util.Timestamps;
 import io.landfall.api.Action;
 import io.landfall.api.Add;
 import io.landfall.api.Before;
 import io.landfall.api.Closure;
 import io.landfall.api.Entry;
 import io.landfall.api.ExpiryAdd;
+import io.landfall.api.KeyExpiry;
 import io.landfall.api.PartOutcome;
 import io.landfall.api.Put;
 import io.landfall.api.Reason;
 import io.landfall.api.Write;
 import java.util.Base64;
+import java.util.List;
 import java.util.Locale;
 
 /// The API's values, for people.
@@ -20,6 +23,10 @@ final class Words {
     private Words() {}
 
     static String of(Entry entry) {
+        return valueOf(entry) + (entry.hasExpiry() ? of(entry.getExpiry()) : "");
+    }
+
+    private static String valueOf(Entry entry) {
         return switch (entry.getValueCase()) {
             case TEXT -> text(entry.getText());
             case BYTES -> bytes(entry.getBytes());
@@ -29,6 +36,10 @@ final class Words {
     }
 
     static String of(Write write) {
+        return valueOf(write) + expiryOf(write);
+    }
+
+    private static String valueOf(Write write) {
         return switch (write.getValueCase()) {
             case TEXT -> text(write.getText());
             case BYTES -> bytes(write.getBytes());
@@ -40,20 +51,28 @@ final class Words {
     /// With what was added, or what the key held before.
     static String withCause(Write write) {
         if (write.hasDelta()) {
-            return of(write) + " (" + (write.getDelta() < 0 ? "" : "+") + write.getDelta() + ")";
+            return valueOf(write) + " (" + (write.getDelta() < 0 ? "" : "+") + write.getDelta() + ")";
         }
         Before before = write.getBefore();
-        return of(write)
+        return valueOf(write)
                 + switch (before.getValueCase()) {
                     case TEXT -> " (was " + text(before.getText()) + ")";
                     case BYTES -> " (was " + bytes(before.getBytes()) + ")";
                     case INT -> " (was " + before.getInt() + ")";
                     case ABSENT -> " (was absent)";
                     case VALUE_NOT_SET -> "";
-                };
+                }
+                + expiryOf(write);
     }
 
     static String of(Action action) {
+        boolean cancels = action.getPut().getCancelExpiry()
+                || action.getDelete().getCancelExpiry()
+                || action.getAdd().getCancelExpiry();
+        return writeOf(action) + (cancels ? ", cancel its expiry" : "");
+    }
+
+    private static String writeOf(Action action) {
         Add add = action.getAdd();
         return switch (action.getKindCase()) {
             case PUT -> "put " + action.getPut().getKey() + " = " + of(action.getPut()) + expiry(action.getPut());
@@ -103,8 +122,25 @@ final class Words {
     }
 
     private static String expiry(Put put) {
-        StringBuilder words = new StringBuilder(put.hasTtl() ? ", ttl " + Durations.toString(put.getTtl()) : "");
-        for (ExpiryAdd add : put.getOnExpiryList()) {
+        return (put.hasTtl() ? ", ttl " + Durations.toString(put.getTtl()) : "") + onExpiry(put.getOnExpiryList());
+    }
+
+    private static String expiryOf(Write write) {
+        return write.hasExpiry() ? of(write.getExpiry()) : "";
+    }
+
+    private static String of(KeyExpiry expiry) {
+        return ", ttl " + Durations.toString(expiry.getTtl())
+                + (expiry.hasDeadline() ? ", due " + Timestamps.toString(expiry.getDeadline()) : "")
+                + onExpiry(expiry.getOnExpiryList())
+                + (expiry.getWithheldAdds() == 0
+                        ? ""
+                        : ", on expiry " + expiry.getWithheldAdds() + " more that this token may not read");
+    }
+
+    private static String onExpiry(List<ExpiryAdd> adds) {
+        StringBuilder words = new StringBuilder();
+        for (ExpiryAdd add : adds) {
             words.append(", on expiry add " + add.getDelta() + " to " + add.getKey())
                     .append(add.getCollection().isEmpty() ? "" : " in " + add.getCollection());
         }

@@ -4,9 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.TextFormat;
 import io.landfall.api.Action;
+import io.landfall.api.Entry;
+import io.landfall.api.Write;
 import org.junit.jupiter.api.Test;
 
 class WordsTest {
+    @Test
+    void aKeyAndAWriteAreShownWithTheirExpiry() throws TextFormat.ParseException {
+        String fields = """
+                int: 2 expiry { ttl { seconds: 900 } deadline { seconds: 1800000000 } withheld_adds: 1
+                                on_expiry { collection: 'capacity' key: 'lane' delta: 2 } }
+                """;
+        String expiry = ", ttl 900s, due 2027-01-15T08:00:00Z, on expiry add 2 to lane in capacity,"
+                + " on expiry 1 more that this token may not read";
+        Write write = TextFormat.parse(fields + "before { absent: true }", Write.class);
+
+        assertThat(Words.of(TextFormat.parse(fields, Entry.class))).isEqualTo("2" + expiry);
+        assertThat(Words.of(write)).isEqualTo("2" + expiry);
+        assertThat(Words.withCause(write)).isEqualTo("2 (was absent)" + expiry);
+    }
+
     @Test
     void aPutIsShownWithItsExpiry() throws TextFormat.ParseException {
         Action put = TextFormat.parse("""

@@ -12,6 +12,22 @@ sealed interface DraftAction {
     /** Writes the fields of an {@link Action}. */
     void write(String key, FieldWriter out);
 
+    /** Call after {@link #write}. Protobuf merges this into the message that that wrote. */
+    default void writeCancelExpiry(FieldWriter out) {
+        int rest;
+        if (this instanceof DeleteKey) {
+            rest = out.begin(Action.DELETE_FIELD_NUMBER);
+            out.unsigned(Delete.CANCEL_EXPIRY_FIELD_NUMBER, 1);
+        } else if (this instanceof AddInt) {
+            rest = out.begin(Action.ADD_FIELD_NUMBER);
+            out.unsigned(Add.CANCEL_EXPIRY_FIELD_NUMBER, 1);
+        } else {
+            rest = out.begin(Action.PUT_FIELD_NUMBER);
+            out.unsigned(Put.CANCEL_EXPIRY_FIELD_NUMBER, 1);
+        }
+        out.end(rest);
+    }
+
     /** What the key would then hold. */
     Entry applyTo(Entry.Builder entry);
 
@@ -97,7 +113,7 @@ sealed interface DraftAction {
 
         @Override
         public Entry applyTo(Entry.Builder entry) {
-            return put.applyTo(entry);
+            return put.applyTo(entry.setExpiry(expiry.undated()));
         }
 
         @Override

@@ -3,14 +3,15 @@ package io.landfall.client;
 import static java.util.Objects.requireNonNull;
 
 import io.landfall.api.ExpiryAdd;
+import io.landfall.api.KeyExpiry;
 import io.landfall.api.Put;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * When a key that is put expires, and what is then added to other keys, exactly once. Any later write of the key cancels
- * that. Immutable.
+ * When a key that is put expires, and what is then added to other keys, exactly once. A later write of the key cancels
+ * that, and if there are adds it must {@linkplain Draft#cancelExpiry say so}. Immutable.
  *
  * <pre>{@code
  * tx.put("quotes", "quote/81", 950, Expiry.after(Duration.ofMinutes(15)).add("invoices", "credit/17", 950));
@@ -43,6 +44,19 @@ public final class Expiry {
 
     boolean hasAdds() {
         return !adds.isEmpty();
+    }
+
+    /** As a read would show it, but for the deadline, which only the collection can set. */
+    KeyExpiry undated() {
+        KeyExpiry.Builder shown = KeyExpiry.newBuilder();
+        shown.getTtlBuilder().setSeconds(ttl.toSeconds()).setNanos(ttl.toNanosPart());
+        for (Add each : adds) {
+            shown.addOnExpiryBuilder()
+                    .setCollection(each.collection)
+                    .setKey(each.key)
+                    .setDelta(each.delta);
+        }
+        return shown.build();
     }
 
     /** Writes its fields of a {@link Put}. */

@@ -193,6 +193,9 @@ public final class Snapshot implements AutoCloseable {
                 .setKey(write.getKey())
                 .setRevision(change.getRevision())
                 .setTransaction(change.getTransaction());
+        if (write.hasExpiry()) {
+            entry.setExpiry(write.getExpiry());
+        }
         if (addedOutside != null && write.hasDelta()) {
             return entry.setRevision(NO_REVISION)
                     .setInt(write.getInt() - addedOutside)

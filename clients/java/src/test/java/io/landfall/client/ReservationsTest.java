@@ -73,6 +73,31 @@ class ReservationsTest {
     }
 
     @Test
+    void onlyTheWritesThatAreMeantToCancelAnExpirySaySo() {
+        landfall.transact("b", tx -> {
+            tx.confirm("c", "h0");
+            tx.put("c", "h0", "sold");
+            tx.release("c", "h1");
+            tx.deleteRange("c", Range.prefix("h1"));
+            tx.deleteRange("c", Range.prefix("x")).cancelExpiry("c", Range.prefix("x"));
+            tx.delete("c", "h2").add("c", "sum", 1).cancelExpiry("c", "sum");
+            assertThatThrownBy(() -> tx.cancelExpiry("c", "unwritten")).hasMessageContaining("Only a write");
+            assertThatThrownBy(() -> tx.cancelExpiry("c", Range.prefix("y"))).hasMessageContaining("Only a write");
+
+            var part = tx.build("b").getParts(0);
+            assertThat(part.getActionsList())
+                    .filteredOn(action -> action.toString().contains("cancel_expiry"))
+                    .map(action -> action.getPut().getKey()
+                            + action.getDelete().getKey()
+                            + action.getAdd().getKey())
+                    .containsExactlyInAnyOrder("h0", "h1", "sum");
+            assertThat(part.getDeleteRangesList())
+                    .map(range -> range.getCancelExpiry())
+                    .containsExactly(false, true);
+        });
+    }
+
+    @Test
     void textAloneCreditsNoCounter() {
         assertNeedsItsAdd(new Draft(), "h1");
         landfall.transact("b", tx -> {

@@ -48,8 +48,8 @@ class ExtendedReservationTest {
     }
 
     @Test
-    void otherTextCancelsTheAdd() {
-        scene.commit(part("a", HOLD.formatted("reserved for Ann", "")));
+    void otherTextCancelsTheAddIfItSaysSo() {
+        scene.commit(part("a", HOLD.formatted("reserved for Ann", "cancel_expiry: true")));
         scene.pass(20);
 
         assertThat(scene.keys("a")).containsExactly("lane=8");

@@ -96,6 +96,12 @@ class RecordedClustersTest {
                         () -> !node.post(path, body).body().contains("-quote"));
             }
             JsonNode answer = (body.isEmpty() ? node.get(path) : node.post(path, body)).ok();
+            if (path.equals("/v1/collections/holds/scan") && line.contains("reserved 2 of lane/1")) {
+                assertThat(answer.findValue("expiry"))
+                        .asString()
+                        .contains(
+                                "86400s", "deadline", "{\"collection\":\"holds\",\"key\":\"lane/1\",\"delta\":\"2\"}");
+            }
             if (path.endsWith("/feed")) {
                 assertHas(path, partialsById(answer), partialsById(call.path("answer")));
             } else if (path.startsWith("/v1/changes?")) {

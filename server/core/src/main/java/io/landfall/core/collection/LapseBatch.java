@@ -2,12 +2,14 @@ package io.landfall.core.collection;
 
 import io.landfall.core.collection.DueTimers.Due;
 import io.landfall.core.model.Action;
+import io.landfall.core.model.ExpiryWaiver;
 import io.landfall.core.model.Part;
 import io.landfall.core.model.Timer;
 import io.landfall.core.model.Value;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Encoder;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,8 +65,12 @@ final class LapseBatch {
     List<byte[]> bodies() {
         List<byte[]> bodies = new ArrayList<>();
         for (Map<Bytes, Part.Touch> touches : parts.values()) {
+            List<Part.Touch> waived = new ArrayList<>(touches.values());
+            BitSet all = new BitSet();
+            all.set(0, waived.size());
+            waived.add(ExpiryWaiver.touch(all, new BitSet()));
             Encoder body = new Encoder();
-            new Part(Part.UNCHECKED, List.copyOf(touches.values())).write(body);
+            new Part(Part.UNCHECKED, waived).write(body);
             bodies.add(body.toArray());
         }
         return bodies;

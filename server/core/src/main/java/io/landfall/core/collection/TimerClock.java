@@ -22,11 +22,15 @@ final class TimerClock {
     /// A change of leader loses at most this part of the time that the next timer still has.
     private static final int STEPS_TO_DEADLINE = 100;
 
+    /// The origin follows the wall clock only in steps of this much, so that answers under one leader agree.
+    private static final long ORIGIN_SLACK_MILLIS = 20;
+
     private final GroupContext context;
     private final ProposalBatcher proposals;
     private long startNanos;
     private long startMillis;
     private long loggedMillis;
+    private long originMillis;
 
     TimerClock(GroupContext context, ProposalBatcher proposals) {
         this.context = context;
@@ -47,6 +51,13 @@ final class TimerClock {
 
     long nowMillis() {
         return startMillis + NANOSECONDS.toMillis(context.nanoTime() - startNanos);
+    }
+
+    /// The wall time at which it would have read 0, had it never stood still. It is only for showing deadlines.
+    long originMillis() {
+        long now = context.wallMillis() - nowMillis();
+        originMillis = Math.abs(now - originMillis) > ORIGIN_SLACK_MILLIS ? now : originMillis;
+        return originMillis;
     }
 
     /// Gives the put of a timer its deadline, unless an earlier leader has.

@@ -29,19 +29,28 @@ public record Timer(long ttlMillis, List<Add> adds) {
     public record Add(int collection, Bytes key, long delta) {}
 
     public static Timer of(Value value) {
-        Decoder in = new Decoder(((Value.Binary) value).bytes().array());
+        return read(new Decoder(((Value.Binary) value).bytes().array()));
+    }
+
+    static Timer read(Decoder in) {
         return new Timer(in.number(), in.list(add -> new Add(add.integer(), add.bytes(), add.signed())));
     }
 
     public Value toValue() {
-        Encoder out = new Encoder()
-                .number(ttlMillis)
+        return new Value.Binary(new Bytes(write(new Encoder()).toArray()));
+    }
+
+    Encoder write(Encoder out) {
+        return out.number(ttlMillis)
                 .list(adds, (add, o) -> o.number(add.collection).bytes(add.key).signed(add.delta));
-        return new Value.Binary(new Bytes(out.toArray()));
     }
 
     public static boolean isRow(Bytes key) {
         return InternalKeys.isOfKind(key, InternalKeys.TIMER);
+    }
+
+    public static boolean isRow(byte[] bytes, int keyAt, int keyBytes) {
+        return keyBytes > 1 && bytes[keyAt] == InternalKeys.MARK && bytes[keyAt + 1] == InternalKeys.TIMER;
     }
 
     public static Bytes row(long deadlineMillis, Bytes key) {

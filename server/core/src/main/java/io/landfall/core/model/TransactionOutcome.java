@@ -83,7 +83,7 @@ public record TransactionOutcome(Kind kind, Reason reason, int otherAttempt, Lis
                 case PartState.Dropped dropped -> causeOf(dropped);
                 default -> Reason.NONE;
             };
-            if (reason.isFailedAdd()) {
+            if (reason.isRefusedWrite()) {
                 failedAdd = failedAdd == null ? reason : failedAdd;
             } else if (reason != Reason.NONE) {
                 return reason;

@@ -38,7 +38,7 @@ public abstract class CachedRow extends HashChains.Item {
     protected abstract int mostBytes();
 
     /// Whether [#load] needs the rest of a longer row too.
-    protected boolean needsWholeRow() {
+    protected boolean needsWholeRow(byte[] head) {
         return false;
     }
 

@@ -10,8 +10,8 @@ import java.io.UncheckedIOException;
 
 /// An [Answer] on its way from a gateway to the API.
 public sealed interface ClientAnswer {
-    /// The answer to a read or a scan, or the commit of the caller's own submit. It holds nothing but what its call
-    /// named, so whoever may make the call may see all of it.
+    /// The answer to a read or a scan of keys that do not expire, or the commit of the caller's own submit. It holds
+    /// nothing but what its call named, so whoever may make the call may see all of it.
     record Encoded(long tag, Answer.ResponseCase kind, ByteString encoding) implements ClientAnswer {
         @Override
         public Answer message() {

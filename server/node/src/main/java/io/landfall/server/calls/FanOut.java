@@ -1,16 +1,21 @@
 package io.landfall.server.calls;
 
 import io.grpc.Status;
+import io.landfall.core.directory.Catalog;
 import io.landfall.core.message.Message;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.model.Change;
+import io.landfall.core.model.DatedTimer;
 import io.landfall.server.common.ApiException;
 import io.landfall.server.common.RequestLimits;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /// Asks many groups at once for one call. The first failure answers the call, and nothing runs after it.
 final class FanOut {
@@ -20,6 +25,9 @@ final class FanOut {
     final GatewayCall exchange;
 
     private final Queue<Runnable> queued = new ArrayDeque<>();
+    /// By collection, from its latest answer that gave one.
+    private final Map<Integer, Long> clockOrigins = new HashMap<>();
+
     private Runnable whenAnswered = () -> {};
     private int open;
     private boolean failed;
@@ -66,6 +74,7 @@ final class FanOut {
             Message request =
                     new ToCollection.FetchChanges(after, (int) Math.min(through - after, RequestLimits.PAGE), detail);
             ask(collection, request, ToGateway.Changes.class, isWanted, page -> {
+                noteClock(collection, page.clockOriginMillis());
                 page.changes().forEach(visitor);
                 changes(
                         collection,
@@ -77,6 +86,25 @@ final class FanOut {
                         isWanted,
                         visitor);
             });
+        }
+    }
+
+    void noteClock(int collection, long originMillis) {
+        if (originMillis != 0) {
+            clockOrigins.put(collection, originMillis);
+        }
+    }
+
+    ExpiryMapper expiriesOf(int collection, Catalog known) {
+        return new ExpiryMapper(known, clockOrigins.getOrDefault(collection, 0L));
+    }
+
+    /// Continues with a catalog that can name the collections to which these timers add.
+    void naming(Stream<DatedTimer> timers, Catalog known, Consumer<Catalog> next) {
+        if (ExpiryMapper.canName(timers, known)) {
+            next.accept(known);
+        } else {
+            exchange.withFreshCatalog(next);
         }
     }
 

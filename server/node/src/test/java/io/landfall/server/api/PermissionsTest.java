@@ -6,6 +6,7 @@ import static io.grpc.Status.Code.UNAUTHENTICATED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.TextFormat;
 import com.google.protobuf.util.JsonFormat;
 import com.linecorp.armeria.common.HttpMethod;
 import io.grpc.Status;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -61,6 +63,29 @@ class PermissionsTest {
                 .isEqualTo(PERMISSION_DENIED);
         assertThat(submit("a", reader)).isEqualTo(PERMISSION_DENIED);
         assertThat(secured.node.calls).hasSize(1);
+    }
+
+    @Test
+    void whatAKeyGivesBackIsShownOnlyWhereTheTokenMayRead() throws Exception {
+        String expiry = "expiry { on_expiry { collection: 'orders-2' key: 'seen' }"
+                + " on_expiry { collection: 'invoices' key: 'secret' } }";
+        Map<String, String> answers = Map.of(
+                "collections/orders-1/read", "read { entries { %s } }",
+                "collections/orders-1/scan", "scan { entries { %s } }",
+                "snapshot", "snapshot { reads { entries { %1$s } } scans { entries { %1$s } } }",
+                "collections/orders-1/changes", "changes { changes { writes { %s } } }");
+        for (Map.Entry<String, String> each : answers.entrySet()) {
+            secured.node.answer = TextFormat.parse(each.getValue().formatted(expiry), Answer.class);
+            HttpMethod verb = each.getKey().endsWith("changes") ? HttpMethod.GET : HttpMethod.POST;
+            String path = "/v1/" + each.getKey();
+
+            assertThat(send(verb, path, secured.bearer("", "read:orders-"), "").body())
+                    .contains("seen", "withheldAdds")
+                    .doesNotContain("secret", "invoices");
+            assertThat(send(verb, path, secured.bearer("", "read"), "").body())
+                    .contains("secret")
+                    .doesNotContain("withheldAdds");
+        }
     }
 
     @Test

@@ -1,8 +1,11 @@
 package io.landfall.checker.loads;
 
 import com.google.protobuf.util.Durations;
+import io.grpc.Status;
 import io.landfall.api.Call;
 import io.landfall.api.Entry;
+import io.landfall.api.ExpiryAdd;
+import io.landfall.api.Part;
 import io.landfall.api.Put;
 import io.landfall.api.ReadRequest;
 import io.landfall.api.Transaction;
@@ -11,14 +14,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /// Takes pallets from a lane under keys that expire, and races releases, renewals and cancellations against the lapses.
 ///
-/// Each reservation also takes 1 from a counter of its own, and gives it back as it does its pallets.
+/// Each reservation also takes 1 from a counter of its own, and gives it back as it does its pallets. Some writes
+/// do not say that they cancel that, and must be refused.
 final class ExpiryLoad extends SideLoad {
     private static final int LONGEST_TTL_MILLIS = 2_000;
     private static final int RECENT = 25;
     private static final String KEPT = "kept";
+    private static final String EXPIRING = "expiring";
 
     private static final class Reservation {
         final String home;
@@ -41,6 +47,8 @@ final class ExpiryLoad extends SideLoad {
 
     private final double fastestClock;
     private final List<Reservation> reservations = new ArrayList<>();
+    /// Whether the cluster's version had the guard from the start. Null until a node has said.
+    private @Nullable Boolean isGuarded;
 
     ExpiryLoad(String name, Sender sender, RandomGenerator random, double fastestClock) {
         super(
@@ -55,11 +63,27 @@ final class ExpiryLoad extends SideLoad {
 
     @Override
     void act() {
+        if (isGuarded == null) {
+            askForTheVersion();
+        }
         if (reservations.isEmpty() || random.nextInt(3) == 0) {
             reserve();
         } else {
             visit(pick(reservations.subList(Math.max(0, reservations.size() - RECENT), reservations.size())));
         }
+    }
+
+    /// Ranges came with the same version.
+    private void askForTheVersion() {
+        Transaction.Builder transaction = Transaction.newBuilder().setId(nextId());
+        part(transaction, collections.getFirst()).addDeleteRangesBuilder().setPrefix("none/");
+        send(Call.newBuilder().setSubmit(transaction), result -> {
+            if (result.failedWith(Status.Code.FAILED_PRECONDITION)) {
+                isGuarded = false;
+            } else if (isGuarded == null && result.heard().hasOutcome()) {
+                isGuarded = true;
+            }
+        });
     }
 
     private void reserve() {
@@ -83,6 +107,13 @@ final class ExpiryLoad extends SideLoad {
                         return;
                     }
                     Entry entry = read.heard().getRead().getEntries(0);
+                    findings.require(
+                            entry.getExpiry()
+                                    .getOnExpiryList()
+                                    .equals(entry.getText().equals(EXPIRING) ? addsOf(held) : List.of()),
+                            "%s was shown %s",
+                            read,
+                            entry);
                     if (entry.getRevision() > 0 && !entry.getText().equals(KEPT) && random.nextInt(3) == 0) {
                         rewrite(held, entry.getRevision());
                     } else if (entry.getRevision() == 0 && wasCommitted && !held.mayBeReleased) {
@@ -98,22 +129,33 @@ final class ExpiryLoad extends SideLoad {
     private void rewrite(Reservation held, long revision) {
         Transaction.Builder transaction = Transaction.newBuilder();
         part(transaction, held.home).addChecksBuilder().setKey(held.key).setRevision(revision);
-        switch (random.nextInt(3)) {
+        switch (random.nextInt(Boolean.TRUE.equals(isGuarded) ? 4 : 3)) {
             case 0 -> submitExpiring(transaction, held, LONGEST_TTL_MILLIS);
             case 1 -> {
                 part(transaction, held.home)
                         .addActionsBuilder()
                         .getPutBuilder()
                         .setKey(held.key)
-                        .setText(KEPT);
+                        .setText(KEPT)
+                        .setCancelExpiry(true);
                 submit(transaction, _ -> held.kept = true);
+            }
+            case 3 -> {
+                Part.Builder part = part(transaction, held.home);
+                if (random.nextBoolean()) {
+                    part.addActionsBuilder().getDeleteBuilder().setKey(held.key);
+                } else {
+                    part.addDeleteRangesBuilder().setStart(held.key).setEnd(held.key + " ");
+                }
+                submit(transaction, result -> findings.require(false, "%s cancelled adds without a word", result));
             }
             default -> {
                 held.mayBeReleased = true;
                 part(transaction, held.home)
                         .addActionsBuilder()
                         .getDeleteBuilder()
-                        .setKey(held.key);
+                        .setKey(held.key)
+                        .setCancelExpiry(true);
                 give(transaction, held, 1);
                 submit(transaction, _ -> {});
             }
@@ -122,17 +164,20 @@ final class ExpiryLoad extends SideLoad {
 
     private void submitExpiring(Transaction.Builder transaction, Reservation held, int ttlMillis) {
         Put.Builder put = part(transaction, held.home).addActionsBuilder().getPutBuilder();
-        put.setKey(held.key).setText("expiring").setTtl(Durations.fromMillis(ttlMillis));
-        put.addOnExpiryBuilder().setCollection(held.source).setKey("lane").setDelta(held.pallets);
-        put.addOnExpiryBuilder()
-                .setCollection(held.source)
-                .setKey("own/" + held.key)
-                .setDelta(1);
+        put.setKey(held.key).setText(EXPIRING).setTtl(Durations.fromMillis(ttlMillis));
+        put.addAllOnExpiry(addsOf(held));
         submit(transaction, result -> {
             held.committed = true;
             held.earliestLapseNanos =
                     Math.max(held.earliestLapseNanos, result.startNanos() + (long) (ttlMillis * 1e6 / fastestClock));
         });
+    }
+
+    private static List<ExpiryAdd> addsOf(Reservation held) {
+        ExpiryAdd.Builder add = ExpiryAdd.newBuilder().setCollection(held.source);
+        return List.of(
+                add.setKey("lane").setDelta(held.pallets).build(),
+                add.setKey("own/" + held.key).setDelta(1).build());
     }
 
     private static void give(Transaction.Builder transaction, Reservation held, long times) {
