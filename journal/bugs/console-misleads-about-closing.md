@@ -7,3 +7,7 @@
 **Fix.** It compares the closure with the note, advises the repair's next ID, draws at once, and wants a note that is not blank. An open partial's page makes one more lookup every two seconds.
 
 **Test.** The last four of `ConsolePartialTest`.
+
+## An acknowledgement that timed out, and had landed
+
+The page kept the failure's words, "send the same call again", under "Closed". It now keeps the note, and judges it by the closure each time that it draws. `ConsolePartialTest.anAcknowledgementThatTimedOutIsJudgedByTheClosureThatFollows` tests that.

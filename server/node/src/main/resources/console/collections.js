@@ -1,4 +1,4 @@
-import {h, number, plural, table} from './dom.js';
+import {h, idText, number, plural, table} from './dom.js';
 
 const LEVELS = 7;
 const MOST_FAMILIES = 12;
@@ -71,14 +71,19 @@ function details(collection) {
     contendedKeys('Its most contended keys', [collection])];
 }
 
+function contendedKey(key, inRange) {
+  if (!key) return h('span.quiet', inRange ? '(a range from the first key)' : '(the whole collection)');
+  return [inRange && h('span.quiet', '(a range from) '), h('span.id', idText(key))];
+}
+
 function contendedKeys(title, among) {
   const keys = among.flatMap(({name, contendedKeys = []}) => contendedKeys.map(key => ({name, ...key})))
     .sort((a, b) => b.conflicts - a.conflicts)
     .slice(0, MOST_KEYS);
   return [h('h2', title), keys.length === 0
     ? h('p.empty', 'No conflicts in the last few seconds.')
-    : table(['Key', 'Collection', 'Conflicts in 10 s'], keys.map(({name, key, conflicts}) => [
-      h('span.id', key ?? '(the whole collection)'),
+    : table(['Key', 'Collection', 'Conflicts in 10 s'], keys.map(({name, key, inRange, conflicts}) => [
+      contendedKey(key, inRange),
       h('button.link.id', {'data-collection': name}, name),
       [h('meter', {value: conflicts / keys[0].conflicts}), number(Math.round(conflicts))]]))];
 }

@@ -54,13 +54,26 @@ export const millis = (value = 0) => value < 1000 ? `${number(value)} ms` : `${n
 export const plural = (count, noun) => `${number(count)} ${noun}${count === 1 ? '' : 's'}`;
 
 /** Characters that are invisible, pass for a space, or turn their neighbours round. */
-const UNSEEN = /(?! )[\p{Cc}\p{Cf}\p{Z}]/gu;
+const UNSEEN = /(?! )[\p{Cc}\p{Cf}\p{Z}\p{Default_Ignorable_Code_Point}\u2800]/gu;
 const escaped = text => text.replace(/[^]/g, unit => `\\u${unit.charCodeAt(0).toString(16).padStart(4, '0')}`);
 
-export const quoted = text => JSON.stringify(text).replace(UNSEEN, escaped);
+/** Text that is not in the usual form of Unicode looks just like other text, which is. */
+const revealed = text => text.replace(text === text.normalize() ? UNSEEN : /[^ -~]/g, escaped);
+
+export const quoted = text => revealed(JSON.stringify(text));
 
 /** Every character counts in an ID or a key, so one that could be misread is quoted. */
-export const idText = id => (/^[ "]| {2}| $/.test(id) || id.match(UNSEEN) ? quoted(id) : id);
+export const idText = id => (/^[ "(]| {2}| $/.test(id) || revealed(id) !== id ? quoted(id) : id);
+
+/**
+ * A note, or a node's message, with its spaces kept and nothing hidden. A node puts IDs in single quotes. Those that
+ * are given are shown as every other ID is, since they may be copied from here.
+ */
+export function prose(text, ids = []) {
+  const id = ids.filter(each => each && text.includes(`'${each}'`)).sort((a, b) => b.length - a.length)[0];
+  if (id === undefined) return h('span.prose', revealed(text));
+  return text.split(`'${id}'`).map((rest, i) => [i > 0 && h('code', idText(id)), prose(rest, ids)]);
+}
 
 export const transactionLink = id => h('a.id', {href: `#/transaction/${encodeURIComponent(id)}`}, idText(id));
 

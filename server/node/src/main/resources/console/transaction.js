@@ -1,6 +1,6 @@
 // One name and one attempt of it: what landed where, at which revision, and why the rest did not.
 import {call, Failure, poll} from './api.js';
-import {h, idText, plural, quoted, show, table, transactionLink} from './dom.js';
+import {h, idText, plural, prose, quoted, show, table, transactionLink} from './dom.js';
 
 const STATES = {
   LANDED: ['committed', 'Landed'],
@@ -24,13 +24,17 @@ const REASONS = {
   BUSY: () => 'It gave way to a rival.',
   OVERTAKEN: key => [key, ' was taken by a rival, which committed first after the hold had run out.'],
   INTERRUPTED: () => 'Its coordinator failed or was replaced before this part was staged.',
+  EXPIRY_PENDING: key => [key, ' gives something back when it expires, and this write did not say that it cancels that.'],
+  TOO_MANY: key => [key, ' held more keys than one transaction may delete.'],
+  NO_COLLECTION: () => 'The collection had been dropped.',
   NO_ACTIONS: () => 'It had only checks, and they passed.',
 };
 
 export function openTransaction(page, id, signal, report) {
   const landed = new Map();
   let shown = id;
-  let refused = null;
+  /** The last acknowledgement from this page: its note, and then the closure or the failure that it was answered with. */
+  let sent = null;
   let view;
   const draw = () => signal.aborted || show(page, h('p', h('a', {href: '#/'}, '← Overview')), view());
 
@@ -43,13 +47,13 @@ export function openTransaction(page, id, signal, report) {
       const evidence = await Promise.all((outcome.parts ?? []).map(part => evidenceFor(part, landed)));
       const repair = outcome.repairName && !outcome.closure && await fateOf(outcome.repairName);
       view = () => [outcome.id !== fate?.attempt && !outcome.declined && nameVerdict(fate), verdict(outcome, fate),
-        h('div.row.parts', evidence.map(found => partCard(outcome, found))), closing(outcome, repair, refused),
+        h('div.row.parts', evidence.map(found => partCard(outcome, found))), closing(outcome, repair, sent),
         attempts(fate)];
     } catch (failure) {
       if (![400, 403, 404, 410].includes(failure.status)) return signal.aborted || report(failure);
       const unknown = failure.status === 404 && failure.fate?.state !== 'WITHHELD';
       view = () => [h('section.verdict.lost', h('h1', unknown ? 'Unknown' : 'Not shown', ' ', h('span.id', idText(id))),
-        h('p', sentence(failure.message)), unknown && h('p.quiet', 'Unknown is not the same as lost.')), attempts(failure.fate)];
+        h('p', sentence(failure.message, [id, ...idsOf(failure.fate)])), unknown && h('p.quiet', 'Unknown is not the same as lost.')), attempts(failure.fate)];
     }
     if (signal.aborted) return;
     report(null);
@@ -59,9 +63,7 @@ export function openTransaction(page, id, signal, report) {
   page.addEventListener('submit', async event => {
     event.preventDefault();
     const note = new FormData(event.target).get('note');
-    refused = await call(`${pathOf(shown)}/acknowledge`, {note}).then(
-      ({closure}) => closure?.acknowledged !== note && `your note was not recorded, since this partial was closed first: ${quoted(note)}`,
-      failure => failure.message);
+    sent = await call(`${pathOf(shown)}/acknowledge`, {note}).then(({closure}) => ({note, closure}), failure => ({note, failure}));
     draw();
     refresh();
   }, {signal});
@@ -94,7 +96,7 @@ async function evidenceFor(part, landed) {
     await soon(call(`${path}/changes?after=${BigInt(part.revision) - 1n}&limit=1&detail=true`)
       .then(page => landed.set(key, page.changes?.find(change => change.revision === part.revision))));
   }
-  const now = part.key && await soon(call(`${path}/read`, {keys: [part.key]}));
+  const now = part.key && !part.inRange && await soon(call(`${path}/read`, {keys: [part.key]}));
   return {part, writes: landed.get(key)?.writes, entry: now?.entries[0]};
 }
 
@@ -111,7 +113,7 @@ function verdict({id, outcome, reason, parts = [], message, time, declined}, fat
   if (declined) {
     return h('section.verdict.lost', h('h1', 'Declined ', h('span.id', idText(fate.name))),
       h('p', 'The application declined this name, so no attempt of it can land.'),
-      declined.note && h('p', 'It said: ', h('code', declined.note)), when);
+      declined.note && h('p', 'It said: ', h('code', prose(declined.note))), when);
   }
   const landed = parts.filter(part => part.state === 'LANDED').length;
   const summary = {
@@ -125,7 +127,7 @@ function verdict({id, outcome, reason, parts = [], message, time, declined}, fat
   return h(`section.verdict.${outcome.toLowerCase()}`,
     h('h1', outcome[0] + outcome.slice(1).toLowerCase(), ' ', h('span.id', idText(id))),
     h('p', summary),
-    outcome === 'LOST' && h('p.quiet', sentence(message)),
+    outcome === 'LOST' && h('p.quiet', sentence(message, [id, ...idsOf(fate)])),
     when);
 }
 
@@ -142,7 +144,8 @@ const timeOf = time => new Date(time).toISOString().replace('T', ' ').replace('Z
 function partCard({outcome, reason, parts, withoutRevisions}, {part, writes, entry}) {
   const [tone, state] = STATES[part.state];
   const missing = part.state === 'NOT_LANDED';
-  const key = part.key ? h('code', idText(part.key)) : 'The collection';
+  const named = part.key && h('code', idText(part.key));
+  const key = part.inRange ? ['The range from ', named || 'the first key'] : named || 'The collection';
   // After a timeout no part has a reason, not even the one that did not answer.
   const unexplained = parts.some(other => other !== part && other.state === 'NOT_LANDED' && other.reason && other.reason !== 'NO_ACTIONS')
     ? 'Another collection gave the cause.' : 'No cause is recorded for this collection.';
@@ -153,26 +156,32 @@ function partCard({outcome, reason, parts, withoutRevisions}, {part, writes, ent
       ? 'It is atomic, and has yet to get its revisions. Reads of its keys wait for that.' : REASONS.NO_ACTIONS()),
     part.state === 'STAGED' && h('p', 'Its keys are reserved, and reads do not see it.'),
     missing && h('p', REASONS[part.reason]?.(key) ?? h('span.quiet', reason === 'UNDONE' ? 'The restored data do not have it.' : unexplained)),
-    entry && h('p', 'That key is now ', h('code', valueOf(entry) ?? 'absent'),
+    entry && h('p', 'That key is now ', h('code', valueOf(entry) ?? 'absent'), expiryOf(entry.expiry),
       entry.transaction && [', written by ', transactionLink(entry.transaction), ` at revision ${entry.revision}`], '.'),
-    writes && list('What it wrote', writes.map(write => [write.key, (write.deleted ? 'deleted' : `= ${valueOf(write)}`) + causeOf(write)])),
+    writes && list('What it wrote', writes.map(write => [write.key, write.deleted ? 'deleted' : holds(write), causeOf(write), expiryOf(write.expiry)])),
     part.actions && list('What it would have done', part.actions.map(describe)));
 }
 
 function list(title, lines) {
-  return [h('h3', title), h('ul', lines.map(([key, what]) => h('li.id', h('b', idText(key)), ' ', what)))];
+  return [h('h3', title), h('ul', lines.map(([key, ...what]) => h('li.id', h('b', idText(key)), ' ', what)))];
 }
 
 function describe({put, add, delete: deletion}) {
-  if (put) return [put.key, `= ${valueOf(put)}${expiryOf(put)}`];
-  if (deletion) return [deletion.key, 'deleted'];
+  const cancels = (put ?? add ?? deletion).cancelExpiry && ', cancel its expiry';
+  if (put) return [put.key, holds(put), expiryOf(put), cancels];
+  if (deletion) return [deletion.key, 'deleted', cancels];
   const bounds = [add.min && `at least ${add.min}`, add.max && `at most ${add.max}`].filter(Boolean).join(' and ');
-  return [add.key, `add ${add.delta ?? 0}${bounds && `, leaving ${bounds}`}`];
+  return [add.key, `add ${add.delta ?? 0}${bounds && `, leaving ${bounds}`}`, cancels];
 }
 
-function expiryOf({ttl, onExpiry = []}) {
-  const adds = onExpiry.map(({collection, key, delta = 0}) => `, on expiry add ${delta} to ${idText(key)}${collection ? ` in ${collection}` : ''}`);
-  return ttl ? `, ttl ${ttl}${adds.join('')}` : '';
+const holds = written => ['= ', h('bdi', {dir: 'ltr'}, valueOf(written))];
+
+/** Of a put, or as a read or a change gives it. */
+function expiryOf({ttl, deadline, onExpiry = [], withheldAdds} = {}) {
+  return ttl && h('span.expiry', `, ttl ${ttl}`, deadline && `, due ${timeOf(deadline)}`,
+    onExpiry.map(({collection, key, delta = 0}) =>
+      [`, on expiry add ${delta} to `, h('bdi.prose', {dir: 'ltr'}, idText(key)), collection && ` in ${collection}`]),
+    withheldAdds > 0 && `, on expiry ${withheldAdds} more that this token may not read`);
 }
 
 function causeOf({delta, before}) {
@@ -192,13 +201,21 @@ function repairAdvice(repairName, {state, nextId = repairName} = {}) {
     '. That can land only once, and closes this partial.'];
 }
 
-function closing({outcome, closure, repairName}, repair, refused) {
+/** A closure is final, so it outranks whatever the acknowledgement was told: one that timed out may have landed. */
+function troubleWith({note, failure}, closure) {
+  if (!closure) return failure && h('p.bad', sentence(failure.message));
+  return closure.acknowledged !== note
+    && h('p.bad', 'Your note was not recorded, since this partial was closed first: ', prose(quoted(note)), '.');
+}
+
+function closing({outcome, closure: lookedUp, repairName}, repair, sent) {
   if (outcome !== 'PARTIAL') return null;
-  const refusal = refused && h('p.bad', sentence(refused));
+  const closure = lookedUp ?? sent?.closure;
+  const refusal = sent && troubleWith(sent, closure);
   if (closure) {
     return h('section', {id: 'closing'}, h('h2', 'Closed'), h('p', closure.repair
       ? ['Repaired by ', transactionLink(closure.repair), '.']
-      : `Acknowledged${closure.acknowledged ? `: ${closure.acknowledged}` : '.'}`), refusal);
+      : ['Acknowledged', closure.acknowledged ? [': ', prose(closure.acknowledged)] : '.']), refusal);
   }
   return h('section', {id: 'closing'},
     h('h2', 'What to do'),
@@ -210,4 +227,5 @@ function closing({outcome, closure, repairName}, repair, refused) {
     refusal);
 }
 
-const sentence = (text = '') => text && `${text[0].toUpperCase()}${text.slice(1)}.`;
+const sentence = (text = '', ids = []) => text && prose(`${text[0].toUpperCase()}${text.slice(1)}.`, ids);
+const idsOf = ({attempt, nextId, attempts = []} = {}) => [attempt, nextId, ...attempts.map(each => each.id)];

@@ -89,6 +89,36 @@ class ConsolePartialTest {
     }
 
     @Test
+    void anAcknowledgementThatTimedOutIsJudgedByTheClosureThatFollows() {
+        answer("booking/acknowledge", 503, "{\"message\": \"send the same call again\"}");
+        openPartial("");
+        acknowledge("paid  twice");
+        tab.awaitText("#closing .bad", "Send the same call again");
+
+        closeWith("paid  twice");
+        tab.awaitText("#closing", "Acknowledged");
+        assertThat(tab.find("#closing p").allInnerTexts()).containsExactly("Acknowledged: paid  twice");
+
+        closeWith("theirs");
+        tab.awaitText("#closing .bad", "Your note was not recorded");
+        assertThat(tab.find("#closing").innerText()).doesNotContain("again");
+    }
+
+    @Test
+    void theKeyAndTheRivalOfASlowTransactionAreExact() {
+        String overview = """
+                {"nodes": [], "slow": [{"id": "slow", "outcome": "committed", "millis": "900", "endedMillis": "1", "attempt": 1,
+                  "waits": [{"millis": "900", "cause": "the key 'a\\t' in b' in capacity", "rival": "x  y"}]}]}
+                """;
+        tab.page().route("**/v1/overview*", route -> route.fulfill(new Route.FulfillOptions().setBody(overview)));
+
+        tab.open().awaitText("#slow td div", "900 ms");
+
+        assertThat(tab.find("#slow td div").innerText())
+                .isEqualTo("900 ms for the key \"a\\t' in b\" in capacity, behind \"x  y\"");
+    }
+
+    @Test
     void aBlankNoteIsNotTaken() {
         openPartial("");
 
@@ -104,6 +134,12 @@ class ConsolePartialTest {
                 """.formatted(actions));
         tab.open().lookUp("booking");
         tab.awaitText("h1", "Partial booking");
+    }
+
+    private void closeWith(String note) {
+        answer("booking", 200, """
+                {"id": "booking", "outcome": "PARTIAL", "closure": {"acknowledged": "%s"}}
+                """.formatted(note));
     }
 
     private void acknowledge(String note) {

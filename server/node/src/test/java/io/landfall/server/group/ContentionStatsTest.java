@@ -49,6 +49,20 @@ class ContentionStatsTest {
         assertThat(look().keys()).isEmpty();
     }
 
+    @Test
+    void aCountIsThatOfTheLastTenSecondsHoweverHighItWas() {
+        look();
+        for (int i = 0; i < 1000; i++) {
+            contention.add(HOT, clock);
+        }
+        for (int second = 1; second <= 30; second++) {
+            clock.run(SECONDS.toNanos(1));
+            contention.add(HOT, clock);
+
+            assertThat(look().keys().getFirst().getValue()).isEqualTo(second < 10 ? 1000 + second : 10);
+        }
+    }
+
     private ContentionStats.Seen look() {
         return contention.look(clock.nanoTime());
     }
