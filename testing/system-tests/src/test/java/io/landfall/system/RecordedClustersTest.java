@@ -96,11 +96,12 @@ class RecordedClustersTest {
                         () -> !node.post(path, body).body().contains("-quote"));
             }
             JsonNode answer = (body.isEmpty() ? node.get(path) : node.post(path, body)).ok();
-            if (path.equals("/v1/collections/holds/scan") && line.contains("reserved 2 of lane/1")) {
+            if (path.equals("/v1/collections/holds/scan")
+                    && line.contains("reserved 2 of lane/1")
+                    && !lacksExpiries(recorded)) {
                 assertThat(answer.findValue("expiry"))
                         .asString()
-                        .contains(
-                                "86400s", "deadline", "{\"collection\":\"holds\",\"key\":\"lane/1\",\"delta\":\"2\"}");
+                        .contains("ttl", "deadline", "{\"collection\":\"holds\",\"key\":\"lane/1\",\"delta\":\"2\"}");
             }
             if (path.endsWith("/feed")) {
                 assertHas(path, partialsById(answer), partialsById(call.path("answer")));
@@ -110,6 +111,21 @@ class RecordedClustersTest {
                 assertHas(path, answer, call.path("answer"));
             }
         }
+    }
+
+    /// Whether the answers are those after importing an export that was written before exports had expiries.
+    private static boolean lacksExpiries(Path recorded) throws IOException {
+        if (!recorded.endsWith("imported.jsonl")) {
+            return false;
+        }
+        try (Stream<Path> files = Files.walk(recorded.resolveSibling("export"))) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                if (Files.readString(file).contains("onExpiry")) {
+                    return false;
+                }
+            }
+        }
+        return true;
     }
 
     /// Follows the cluster's stream from a cursor to its end. Pages differ from one start to the next.
