@@ -66,7 +66,8 @@ final class CsvRows {
                 .orElseThrow(() -> new IOException(
                         "%s does not start with a JSON object, and has no header with the columns %s in its first %d rows."
                                         .formatted(file.path(), needed, MOST_ROWS_TO_HEADER)
-                                + " Add one, or name other columns, as in --key 'shipper/{id}'"));
+                                + " Add one, or name other columns, as in --key 'shipper/{id}'."
+                                + " If it is JSON, remove the comment or other text above its first object"));
         // Under a header of one column any line passes for a row, so no later check would notice a title.
         for (CsvRows other : readings) {
             if (first.width == 1 && other.width > 1) {
@@ -96,6 +97,7 @@ final class CsvRows {
         return dialect.extraFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .skipEmptyLines(false)
+                .trimWhitespacesAroundQuotes(true)
                 .build(CsvRecordHandler.of(handler -> handler.fieldModifier(TRIM_UNQUOTED)), file.open());
     }
 
@@ -153,6 +155,12 @@ final class CsvRows {
 
         @Override
         public String cell(String column) {
+            // Even an empty cell too many may be the last column's, pushed out by a separator in an unquoted cell.
+            if (cells.getFieldCount() > names.size()) {
+                throw new Bad(("it has %d cells, and the header has %d. Put a cell that has a separator in \"quotes\","
+                                + " and end no row with a separator unless the header ends so")
+                        .formatted(cells.getFieldCount(), names.size()));
+            }
             if (cells.getFieldCount() < width || !isBlank(cells, width)) {
                 throw new Bad("it has %d cells, and the header has %d".formatted(cells.getFieldCount(), width));
             }

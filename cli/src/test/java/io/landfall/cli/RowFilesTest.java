@@ -41,6 +41,8 @@ class RowFilesTest {
                 CLEAN.replace('\n', '\r').strip(),
                 CLEAN.replace("\n", ",,\n") + ",,,,\n\n",
                 "sep=;\nShippers, 2027\n\n ID ;City;Owed\n1; Köln ;1200,00\n;;\n2;Porto, Norte;-5,00\n",
+                "id, \"city\" , owed\n1, \"Köln\", 1200\n \"2\" ,\t\"Porto, Norte\" , -5\n",
+                "id\tcity\tnote\towed\n1\t \"Köln\"\t\t\"1200\"\n2\t\"Porto, Norte\" \t\t-5\n",
                 "owed\tid\tcity\n1200.0\t1\tKöln\n-5\t2\tPorto, Norte\n",
                 "\"id\";\"city\";\"owed\"\n\"1\";\"Köln\";\"1200\"\n\"2\";\"Porto, Norte\";\"-5\"\n",
                 "\uFEFF{\"id\":1,\"city\":\"Köln\",\"owed\":1200}\r\n\r\n{\"ID\":\"2\",\"city\":\"Porto, Norte\",\"owed\":\"-5\"}",
@@ -99,6 +101,16 @@ class RowFilesTest {
                                 "line 10: its key has 1031 bytes",
                                 "7 rows are bad, so nothing was loaded"),
                         (line, part) -> assertThat(line).contains(part));
+    }
+
+    @Test
+    void noValueMovesIntoAnEmptyLastColumn() throws IOException {
+        assertThat(textOf("key,name,city\n2, \"Smith, Bob\",\n"))
+                .isEqualTo("{\"key\":\"2\",\"name\":\"Smith, Bob\",\"city\":\"\"}");
+        for (String name : List.of("Smith, Bob", "“Smith, Bob”", "'Smith, Bob'", "\u00a0\"Smith, Bob\"")) {
+            assertThat(dryRun("key,name,city\n2," + name + ",\n").getFirst())
+                    .contains("line 2: it has 4 cells, and the header has 3", "quotes");
+        }
     }
 
     @Test
