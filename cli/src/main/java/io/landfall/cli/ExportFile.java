@@ -23,6 +23,7 @@ import java.io.Writer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
@@ -46,6 +47,12 @@ record ExportFile(Path path, int format, Origin origin, List<UnderWay> underWay,
 
     /// In place of a collection's name, for the file that has the ledger and the catalog. No collection can have it.
     static final String LEDGER = "_ledger";
+
+    /// Raft's own rule for which of two logs is the more up to date. Of two that are level, each run takes the same.
+    static final Comparator<ExportFile> BY_LOG_END = Comparator.comparing(
+                    (ExportFile file) -> file.origin,
+                    Comparator.comparingInt(Origin::term).thenComparingLong(Origin::index))
+            .thenComparing(ExportFile::sha256);
 
     private static final String FIRST_LINE = "{\"landfallExport\":";
     private static final String LAST_LINE = "{\"keys\":";

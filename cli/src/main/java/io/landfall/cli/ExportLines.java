@@ -44,6 +44,8 @@ final class ExportLines {
         @JsonSubTypes.Type(name = "group", value = UnderWay.Group.class),
         @JsonSubTypes.Type(name = "log", value = UnderWay.Log.class),
         @JsonSubTypes.Type(name = "restore", value = UnderWay.Restore.class),
+        @JsonSubTypes.Type(name = "dropped", value = UnderWay.Dropped.class),
+        @JsonSubTypes.Type(name = "target", value = UnderWay.Target.class),
         @JsonSubTypes.Type(name = "staged", value = UnderWay.Staged.class),
         @JsonSubTypes.Type(name = "counter", value = UnderWay.Counter.class),
         @JsonSubTypes.Type(name = "standing", value = UnderWay.Standing.class),

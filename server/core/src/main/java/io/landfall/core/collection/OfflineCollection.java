@@ -73,6 +73,11 @@ public final class OfflineCollection extends OfflineReplica<CollectionReplica> {
         return replica.revision();
     }
 
+    /// The revision of its drop, or 0.
+    public long droppedAt() {
+        return replica.droppedAt();
+    }
+
     /// In an order in which they could land. A revoked part can do so only before its rivals.
     public List<Open> openParts() {
         return replica.openParts().entrySet().stream()

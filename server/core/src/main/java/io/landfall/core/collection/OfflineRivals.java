@@ -1,13 +1,17 @@
 package io.landfall.core.collection;
 
 import io.landfall.core.model.Action;
+import io.landfall.core.model.KeyRange;
 import io.landfall.core.model.Part;
+import io.landfall.core.model.RangeUse;
 import io.landfall.core.model.Value;
 import io.landfall.core.wire.Bytes;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 
 /// The open parts of an exported collection that are to land. It tells which revoked parts they would overtake, by the
 /// rules of [RevokedParts].
@@ -16,6 +20,9 @@ public final class OfflineRivals {
     private final Map<Bytes, LockMode> modes = new HashMap<>();
     private final Map<Bytes, Escrow> adds = new HashMap<>();
     private final Set<Bytes> bounded = new HashSet<>();
+    private final NavigableSet<Bytes> written = new TreeSet<>();
+    /// Those that the parts check or delete.
+    private final Set<KeyRange> ranges = new HashSet<>();
     private boolean checksCollection;
     private boolean writes;
 
@@ -28,7 +35,12 @@ public final class OfflineRivals {
         checksCollection |= part.revision() != Part.UNCHECKED;
         for (Part.Touch touch : part.touches()) {
             writes |= touch.writes();
-            modes.merge(touch.key(), LockMode.of(touch), LockMode::and);
+            if (touch.writes()) {
+                written.add(touch.key());
+            } else if (RangeUse.isKey(touch.key())) {
+                ranges.add(RangeUse.of(touch.key()).range());
+            }
+            modes.merge(touch.key(), modeOf(touch), LockMode::and);
             if (touch.action() instanceof Action.Add add) {
                 adds.computeIfAbsent(touch.key(), _ -> new Escrow()).reserve(add);
                 if (hasBounds(add)) {
@@ -47,8 +59,24 @@ public final class OfflineRivals {
         if (checksCollection && touch.writes()) {
             return true;
         }
-        return modes.get(touch.key()) instanceof LockMode taken
-                && !(taken.sharesWith(LockMode.of(touch)) && hasRoom(touch));
+        return meetsInARange(touch)
+                || (modes.get(touch.key()) instanceof LockMode taken
+                        && !(taken.sharesWith(modeOf(touch)) && hasRoom(touch)));
+    }
+
+    /// As in [RangeLocks], a range conflicts with a write of any key inside, present or absent.
+    private boolean meetsInARange(Part.Touch touch) {
+        if (!RangeUse.isKey(touch.key())) {
+            return touch.writes() && ranges.stream().anyMatch(range -> range.contains(touch.key()));
+        }
+        KeyRange range = RangeUse.of(touch.key()).range();
+        return written.ceiling(range.start()) instanceof Bytes first && range.contains(first);
+    }
+
+    private static LockMode modeOf(Part.Touch touch) {
+        return RangeUse.isKey(touch.key()) && RangeUse.of(touch.key()).deletes()
+                ? LockMode.EXCLUSIVE
+                : LockMode.of(touch);
     }
 
     private boolean hasRoom(Part.Touch touch) {

@@ -7,11 +7,14 @@ import io.landfall.core.model.TransactionId;
 import io.landfall.core.model.TransactionOutcome;
 import io.landfall.core.runtime.GroupRows;
 import io.landfall.core.runtime.OfflineReplica;
+import io.landfall.core.runtime.RowSweep;
 import io.landfall.core.runtime.SizeLimits;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Encoder;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /// A member's copy of a ledger shard, outside any cluster.
@@ -36,6 +39,24 @@ public final class OfflineShard extends OfflineReplica<LedgerReplica> {
 
     public long horizonMillis() {
         return replica.expired().horizonMillis();
+    }
+
+    /// Removes what its log says is erased or forgotten, as a running member does in its own time.
+    /// Call after a [#save].
+    ///
+    /// @param rewriter runs one step as one write
+    public void finishSweeps(Function<BiFunction<GroupRows.View, GroupRows.Writer, Bytes>, Bytes> rewriter) {
+        if (replica.restore().isUnfinished()) {
+            return; // Its indexes may name rows that have yet to be loaded.
+        }
+        for (RowSweep.Step sweep : replica.unfinishedSweeps()) {
+            Bytes next = Bytes.EMPTY;
+            do {
+                Bytes from = next;
+                next = rewriter.apply(
+                        (saved, writer) -> sweep.run(saved, writer, from).next());
+            } while (!next.isEmpty());
+        }
     }
 
     /// Gives its rows as [LedgerRecords].

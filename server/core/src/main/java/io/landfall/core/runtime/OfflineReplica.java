@@ -2,8 +2,13 @@ package io.landfall.core.runtime;
 
 import io.landfall.core.message.Message;
 import io.landfall.core.message.ReplyAddress;
+import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Decoder;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /// A member's rows and the entries after them, outside any cluster.
 public abstract class OfflineReplica<R extends Replica> {
@@ -55,6 +60,25 @@ public abstract class OfflineReplica<R extends Replica> {
         return index;
     }
 
+    /// An entry may start work on the rows, which never runs here.
+    private record IdleRows() implements GroupRows {
+        @Override
+        public void write(Consumer<Writer> writes, Runnable written) {}
+
+        @Override
+        public <T> void rewrite(BiFunction<View, Writer, T> writes, Consumer<T> written) {}
+
+        @Override
+        public void lookUp(Bytes key, int mostBytes, Consumer<byte @Nullable []> found) {}
+
+        @Override
+        public <T> void read(Function<View, T> reader, Consumer<T> result) {}
+
+        @Override
+        public void read(
+                ReplyAddress asker, Function<View, Optional<Message>> reader, Consumer<Optional<Message>> result) {}
+    }
+
     private record Nowhere(int group) implements GroupContext {
         @Override
         public ProtocolSettings settings() {
@@ -63,7 +87,7 @@ public abstract class OfflineReplica<R extends Replica> {
 
         @Override
         public GroupRows rows() {
-            throw new UnsupportedOperationException();
+            return new IdleRows();
         }
 
         @Override

@@ -12,14 +12,14 @@ import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /// A member's saved rows.
-final class Tables implements GroupRows.View, GroupRows.Writer {
+public final class Tables implements GroupRows.View, GroupRows.Writer {
     private final Map<GroupRows.Table, NavigableMap<Bytes, byte[]>> tables = new EnumMap<>(GroupRows.Table.class);
 
     NavigableMap<Bytes, byte[]> of(GroupRows.Table table) {
         return tables.computeIfAbsent(table, _ -> new TreeMap<>());
     }
 
-    Tables copy() {
+    public Tables copy() {
         Tables copy = new Tables();
         tables.forEach((table, rows) -> copy.of(table).putAll(rows));
         return copy;

@@ -81,16 +81,19 @@ class ImportedLedgerTest implements ImportedLedger.Gaps {
     private final Set<TransactionId> reported = new HashSet<>();
     private final Map<Bytes, IdRow> loaded = new HashMap<>();
     private final Set<String> listedOpen = new HashSet<>();
+    private final Set<Integer> saidToLack = new HashSet<>();
+    private boolean isUpgraded;
+    private boolean hasHorizon;
 
     static IntStream seeds() {
-        return IntStream.range(0, 1000);
+        return IntStream.range(0, Integer.getInteger("import.seeds", 1000));
     }
 
     @ParameterizedTest
     @MethodSource("seeds")
     void everyOutcomeAgreesWithTheCollectionsAndEveryChangeToOneIsReported(int seed) {
         Random random = new Random(seed);
-        List<Step> history = draw(random);
+        List<Step> history = draw(random, "name-%d");
         history.forEach(step -> truth.put(step.id, step.outcome));
         int recorded = random.nextInt(STEPS);
         exportLedger(history, recorded, Math.min(STEPS, recorded + random.nextInt(1, 5)));
@@ -99,6 +102,65 @@ class ImportedLedgerTest implements ImportedLedger.Gaps {
         settle();
 
         history.forEach(this::judge);
+    }
+
+    /// A dropped collection has a copy that ends in its drop, or none. After an upgrade, names with a prefix expire.
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void soItDoesAfterADropAndAnUpgrade(int seed) {
+        Random random = new Random(seed);
+        isUpgraded = random.nextBoolean();
+        List<Step> history = draw(random, "order-01900000-0000-7000-8000-%012d");
+        history.forEach(step -> truth.put(step.id, step.outcome));
+        int recorded = random.nextInt(STEPS);
+        if (random.nextBoolean()) {
+            ledger.setHorizon(1, LATE_MILLIS);
+            hasHorizon = true;
+        }
+        if (isUpgraded) {
+            ledger.expirePrefixedNames();
+        }
+        exportLedger(history, recorded, Math.min(STEPS, recorded + random.nextInt(1, 5)));
+        int dropped = COLLECTIONS.get(random.nextInt(COLLECTIONS.size()));
+        ledger.addDropped(dropped);
+        boolean copiesLag = random.nextBoolean();
+        for (int each : COLLECTIONS) {
+            if (each != dropped) {
+                exportCollection(each, history.subList(0, copiesLag ? random.nextInt(STEPS + 1) : STEPS), random);
+            } else if (random.nextBoolean()) {
+                exportCollection(each, history, STEPS, random);
+            } else {
+                exportNothing(each, history);
+            }
+        }
+
+        settle();
+
+        history.stream().filter(step -> !isForgotten(step.id)).forEach(this::judge);
+        if (!ledger.hasCopy(dropped)) {
+            assertThat(saidToLack).as("nothing says that it lacks a part").doesNotContain(dropped);
+        }
+    }
+
+    /// The ledger lacks it, and may have pruned it.
+    private boolean isForgotten(TransactionId id) {
+        return hasHorizon
+                && !inLedger.contains(id)
+                && IdKeys.expiryMillis(IdKeys.of(id.name()), isUpgraded) < LATE_MILLIS;
+    }
+
+    /// Its writes count as held and pruned, since none of them is missing.
+    private void exportNothing(int collection, List<Step> history) {
+        prunedThrough.put(collection, STEPS);
+        for (Step step : history) {
+            for (Share part : step.outcome.parts()) {
+                if (part.collection() == collection
+                        && part.partState() instanceof PartState.Committed(long revision)
+                        && revision > 0) {
+                    held.computeIfAbsent(step.id, _ -> new TreeMap<>()).put(collection, revision);
+                }
+            }
+        }
     }
 
     @Test
@@ -282,7 +344,8 @@ class ImportedLedgerTest implements ImportedLedger.Gaps {
         }
         LapseNames.homeOf(id.name()).stream()
                 .filter(home -> !writes.containsKey(home))
-                .forEach(home -> writes.keySet()
+                .forEach(home -> writes.keySet().stream()
+                        .filter(counter -> !ledger.isDropped(counter))
                         .forEach(counter -> assertThat(tears).contains(new ImportedLedger.Tear(counter, home))));
     }
 
@@ -290,10 +353,10 @@ class ImportedLedgerTest implements ImportedLedger.Gaps {
         return revision <= prunedThrough.getOrDefault(collection, 0);
     }
 
-    private static List<Step> draw(Random random) {
+    private static List<Step> draw(Random random, String otherName) {
         List<Step> history = new ArrayList<>();
         for (int revision = 1; revision <= STEPS; revision++) {
-            String name = (random.nextBoolean() ? "name-%d" : "01900000-0000-7000-8000-%012d").formatted(revision);
+            String name = (random.nextBoolean() ? otherName : "01900000-0000-7000-8000-%012d").formatted(revision);
             boolean repairs = revision > 1 && history.getLast().outcome.kind() == Kind.PARTIAL && random.nextBoolean();
             boolean lapses = !repairs && random.nextInt(5) == 0;
             int first = random.nextInt(COLLECTIONS.size());
@@ -350,7 +413,11 @@ class ImportedLedgerTest implements ImportedLedger.Gaps {
     }
 
     private void exportCollection(int collection, List<Step> steps, Random random) {
-        int ended = Math.max(0, steps.size() - random.nextInt(2));
+        exportCollection(collection, steps, Math.max(0, steps.size() - random.nextInt(2)), random);
+    }
+
+    /// @param ended the steps before this have landed, and any other is only staged
+    private void exportCollection(int collection, List<Step> steps, int ended, Random random) {
         int forgotten = random.nextInt(ended + 1);
         int pruned = random.nextBoolean() ? 0 : random.nextInt(ended + 1);
         prunedThrough.put(collection, pruned);
@@ -401,6 +468,9 @@ class ImportedLedgerTest implements ImportedLedger.Gaps {
 
     @Override
     public void lacksParts(TransactionId id, List<Integer> collections, ImportedLedger.Remains remains) {
+        if (inLedger.contains(id)) {
+            saidToLack.addAll(collections);
+        }
         reported.add(id);
     }
 

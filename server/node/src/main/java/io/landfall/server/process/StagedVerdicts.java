@@ -56,6 +56,8 @@ public final class StagedVerdicts {
     private final Map<Ticket, LedgerView> ledger = new HashMap<>();
     private final Map<Integer, Group> newestCopies = new HashMap<>();
     private final Map<Integer, Group> chosenCopies = new HashMap<>();
+    /// The chosen copies that end in their drop, after which nothing is staged.
+    private final Set<Integer> droppedCopies = new HashSet<>();
     private final Predicate<Group> isComplete;
 
     /// @param isComplete whether a copy that ends there is known to have every committed entry
@@ -80,6 +82,8 @@ public final class StagedVerdicts {
                         UnderWay.Horizon _,
                         UnderWay.Log _,
                         UnderWay.Counter _,
+                        UnderWay.Dropped _,
+                        UnderWay.Target _,
                         UnderWay.Restore _,
                         UnderWay.Directory _ -> {}
             }
@@ -99,6 +103,8 @@ public final class StagedVerdicts {
         for (UnderWay fact : copy) {
             if (fact instanceof Group end) {
                 chosenCopies.put(group, end);
+            } else if (fact instanceof UnderWay.Dropped) {
+                droppedCopies.add(group);
             } else if (fact instanceof Staged part) {
                 stagedIn.computeIfAbsent(part.ticket(), _ -> new HashSet<>()).add(group);
                 lastTickets.merge(part.parsedId().name(), part.ticket(), BinaryOperator.maxBy(Ticket::compareTo));
@@ -225,6 +231,7 @@ public final class StagedVerdicts {
     }
 
     private boolean hasCompleteCopy(int group) {
-        return chosenCopies.get(group) instanceof Group copy && isComplete.test(copy);
+        return droppedCopies.contains(group)
+                || (chosenCopies.get(group) instanceof Group copy && isComplete.test(copy));
     }
 }

@@ -32,6 +32,14 @@ public sealed interface UnderWay {
     /// Whether a restore or an import had begun and not ended, as of that many of the directory's events.
     record Restore(int version, boolean unfinished) implements UnderWay {}
 
+    /// The collection was dropped at that revision, so its file has no keys.
+    ///
+    /// @param reached whether this copy has the drop, and so knows how each of its recent parts ended
+    record Dropped(long revision, boolean reached) implements UnderWay {}
+
+    /// The collection that a name in the file's expiries stands for. It may have been dropped since.
+    record Target(String name, int group) implements UnderWay {}
+
     /// A part that has not landed in this copy of its collection.
     record Staged(Ticket ticket, String id, boolean atomic, boolean revoked, Part part) implements UnderWay {
         public TransactionId parsedId() {
