@@ -3,7 +3,6 @@ package io.landfall.server.api;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
-import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.landfall.api.NodeStatus;
@@ -11,7 +10,6 @@ import io.landfall.server.budget.Coalescer;
 import io.landfall.server.budget.Reservation;
 import io.landfall.server.metrics.MetricsSnapshot;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /// The node's status for load balancers, for Prometheus and for people.
 final class Monitoring {
@@ -25,22 +23,34 @@ final class Monitoring {
     }
 
     void addTo(ServerBuilder server) {
-        server.service("/healthz", showing(Monitoring::health));
+        server.service("/healthz", (context, _) -> health(context));
         // A node that cannot trust itself stops. Killing one that only waits, for peers or its disk, would not help.
         server.service("/livez", (_, _) -> HttpResponse.of(HttpStatus.OK, MediaType.PLAIN_TEXT_UTF_8, "LIVE\n"));
         server.service("/metrics", (context, _) -> metrics(context));
         ConsoleFiles.addTo(server);
     }
 
-    private HttpService showing(Function<NodeStatus, HttpResponse> view) {
-        return (context, _) -> HttpResponse.of(backend.status(false).thenApplyAsync(view, context.eventLoop()));
+    private HttpResponse health(ServiceRequestContext context) {
+        boolean mostWillDo = "most".equals(context.queryParam("groups"));
+        return HttpResponse.of(backend.status(false)
+                .thenApplyAsync(
+                        status -> {
+                            boolean isReady = status.getState() == NodeStatus.State.SERVING
+                                    || (mostWillDo && waitsForAFew(status));
+                            return HttpResponse.of(
+                                    isReady ? HttpStatus.OK : HttpStatus.SERVICE_UNAVAILABLE,
+                                    MediaType.PLAIN_TEXT_UTF_8,
+                                    status.getState() + "\n");
+                        },
+                        context.eventLoop()));
     }
 
-    private static HttpResponse health(NodeStatus status) {
-        return HttpResponse.of(
-                status.getState() == NodeStatus.State.SERVING ? HttpStatus.OK : HttpStatus.SERVICE_UNAVAILABLE,
-                MediaType.PLAIN_TEXT_UTF_8,
-                status.getState() + "\n");
+    /// A group without a leader has none at any node, so sending clients elsewhere only cuts them off from the rest.
+    /// A node that is cut off lacks the leaders of all its groups, and one that may be superseded lacks none.
+    private static boolean waitsForAFew(NodeStatus status) {
+        return status.getState() == NodeStatus.State.WAITING
+                && status.getGroupsWithoutLeader() > 0
+                && 2 * status.getGroupsWithoutLeader() < status.getGroupsHeld();
     }
 
     private HttpResponse metrics(ServiceRequestContext context) {

@@ -58,7 +58,11 @@ final class OpenApi {
             paths.computeIfAbsent(route.path(), _ -> new LinkedHashMap<>())
                     .put(route.verb().name().toLowerCase(Locale.ROOT), operation(route));
         }
-        paths.put("/healthz", plainText("Health", "200 while this node serves, and 503 otherwise."));
+        paths.put(
+                "/healthz",
+                plainText(
+                        "Health",
+                        "200 while this node serves, and 503 otherwise. With ?groups=most, a few groups may lack a leader."));
         paths.put("/livez", plainText("Liveness", "200 while the process answers, even before it has a cluster."));
         paths.put("/metrics", plainText("Metrics", "This node's metrics, for Prometheus."));
         var token = ImmutableMap.of("type", "http", "scheme", "bearer", "description", "Only on a secured cluster.");
