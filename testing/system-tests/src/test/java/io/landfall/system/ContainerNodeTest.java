@@ -4,6 +4,8 @@ import static io.landfall.system.Command.landfall;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.local.FreePorts;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +47,25 @@ class ContainerNodeTest {
             assertThat(node.errorsSoFar()).contains(printed.replace("landfall", "Landfall"));
             assertThat(data.resolve("lock")).exists();
         }
+    }
+
+    @Test
+    void itsStopFileKeepsItFromItsDiskAndSaysWhy(@TempDir Path temp) throws IOException {
+        Path file = Files.writeString(temp.resolve("stopped"), "its disk spoils each copy\n");
+        Path data = temp.resolve("data");
+
+        Command.Result result = Command.run(
+                Map.of("LANDFALL_NODE_JAVA_OPTS", Command.SMALL_JVM, "LANDFALL_NODE_STOP_FILE", file.toString()),
+                Command.LANDFALL,
+                "node",
+                "--api",
+                "127.0.0.1:" + FreePorts.base(),
+                "--data",
+                data.toString());
+
+        assertThat(result.exit()).isEqualTo(74);
+        assertThat(result.err()).contains("until " + file + " is deleted, because its disk spoils each copy");
+        assertThat(data).doesNotExist();
     }
 
     @Test

@@ -56,20 +56,58 @@ class RestartTest {
     /// A merge that meets damage runs at nice 19, and no process without privileges can get back from there.
     @Test
     void aRestartFromAThreadThatGivesWayKeepsTheNodesPriority() throws Exception {
-        Process child = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "--enable-native-access=ALL-UNNAMED",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        Nice.class.getName())
-                .redirectError(ProcessBuilder.Redirect.DISCARD)
-                .start();
+        Process child = start(Nice.class);
         try {
             List<String> values = child.inputReader().lines().toList();
 
             assertThat(values).hasSize(Restart.MOST_IN_A_ROW + 1).containsOnly(values.getFirst());
         } finally {
             child.destroyForcibly();
+        }
+    }
+
+    /// A container engine starts it again whatever its exit code, and the count of restarts is then gone.
+    @Test
+    void aStopFileKeepsItDownAfterTooManyRestarts(@TempDir Path temp) throws Exception {
+        Path file = temp.resolve("stopped");
+
+        assertThat(runsUnder(file)).isEqualTo(Restart.MOST_IN_A_ROW + 1);
+        assertThat(runsUnder(file)).isZero();
+        assertThat(file).content().contains("3 times in a row");
+        Files.delete(file);
+        assertThat(runsUnder(file)).isEqualTo(Restart.MOST_IN_A_ROW + 1);
+    }
+
+    private static long runsUnder(Path stopFile) throws Exception {
+        Process child = start(Supervised.class, stopFile.toString());
+        try {
+            long runs = child.inputReader().lines().count();
+            assertThat(child.waitFor()).isEqualTo(Halt.STAY_DOWN_EXIT_CODE);
+            return runs;
+        } finally {
+            child.destroyForcibly();
+        }
+    }
+
+    private static Process start(Class<?> main, String... arguments) throws IOException {
+        Stream<String> java = Stream.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--enable-native-access=ALL-UNNAMED",
+                "-cp",
+                System.getProperty("java.class.path"),
+                main.getName());
+        return new ProcessBuilder(Stream.concat(java, Stream.of(arguments)).toList())
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+    }
+
+    static final class Supervised {
+        private Supervised() {}
+
+        public static void main(String[] args) throws IOException {
+            StopFile.obey(Path.of(args[0]));
+            System.out.println("running");
+            System.out.println(Restart.because("it is a test"));
         }
     }
 
