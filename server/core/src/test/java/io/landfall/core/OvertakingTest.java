@@ -74,6 +74,8 @@ class OvertakingTest {
         pend(2, CHECK, DEFAULT_HOLD_MILLIS);
         step(Verb.COMMIT, VICTIM);
         step(Verb.COMMIT, 2);
+        hasLanded(2);
+        step(Verb.FINISH, VICTIM);
         assertOvertaken(VICTIM, KEY);
     }
 
@@ -163,6 +165,7 @@ class OvertakingTest {
         pend(2, CHECK);
         handover.on(rig);
         step(Verb.COMMIT, 2);
+        hasLanded(2);
         step(Verb.COMMIT, VICTIM);
         assertOvertaken(VICTIM, KEY);
     }
@@ -240,6 +243,12 @@ class OvertakingTest {
         pend(number, part);
         step(Verb.COMMIT, number);
         assertThat(partState(number)).isInstanceOf(PartState.Committed.class);
+        hasLanded(number);
+    }
+
+    /// Its shard says so, which matters if its part here only checked.
+    private void hasLanded(int number) {
+        rig.receive(new ToCollection.Landing(ticket(number), false));
     }
 
     /// The rival is staged, and then cancelled.

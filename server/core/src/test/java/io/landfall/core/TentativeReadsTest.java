@@ -215,6 +215,7 @@ class TentativeReadsTest {
         stageOnAProvisionalReadAndLetItsHoldRunOut();
         pend(4, new Part.Touch(KEY, 2, Action.none()));
         step(Verb.COMMIT, 4);
+        rig.receive(new ToCollection.Landing(new Ticket(1, 1, 4), false));
         if (underALaterLeader) {
             rig.reload();
         }
@@ -293,6 +294,9 @@ class TentativeReadsTest {
         assertThat(List.of(3, 4)).allMatch(this::isDoubtful);
 
         step(Verb.COMMIT, 3);
+        pend(6, new Part.Touch(KEY, 1, Action.none()));
+        assertThat(isDoubtful(6)).as("while the writer is only contested").isTrue();
+        rig.receive(new ToCollection.Landing(new Ticket(1, 1, 3), false));
         pend(5, new Part.Touch(KEY, 1, Action.none()));
         assertThat(partState(5)).isEqualTo(PartState.staged());
         assertThat(isDoubtful(5)).as("once the writer is overtaken").isFalse();

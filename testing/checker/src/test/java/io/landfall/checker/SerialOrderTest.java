@@ -130,6 +130,16 @@ class SerialOrderTest {
     }
 
     @Test
+    void aRivalThatOnlyCheckedAndWasLostMakesNoPartial() {
+        submit("victim", 0, 20, PUT, PUT);
+        submit("rival", 11, 12, PUT_ANOTHER, ABSENT);
+        commitOrders(List.of("victim"), List.of());
+
+        assertThat(examples("partials-need-rival")).anyMatch(example -> example.contains("victim"));
+        assertThat(examples("true-refusals")).anyMatch(example -> example.startsWith("victim"));
+    }
+
+    @Test
     void aPartIsNotOvertakenWithinItsHold() {
         overtakenBeside(PUT, 9);
 
@@ -224,6 +234,11 @@ class SerialOrderTest {
                         .setKey("k");
                 outcome.setOutcome(Outcome.Kind.PARTIAL);
             }
+        }
+        if (outcome.getOutcome() == Outcome.Kind.PARTIAL
+                && outcome.getPartsList().stream().allMatch(said -> said.getRevision() == 0)) {
+            outcome.setOutcome(Outcome.Kind.LOST).setReason(Reason.OVERTAKEN);
+            outcome.getPartsBuilderList().forEach(said -> said.setState(PartOutcome.State.NOT_LANDED));
         }
         return outcome;
     }

@@ -1,7 +1,6 @@
 package io.landfall.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.util.Durations;
 import io.landfall.api.Answer;
@@ -147,9 +146,8 @@ class LateCommitTest {
         assertThat(afterCommitsAreLost(0, 11_600)).isEqualTo(Outcome.Kind.PARTIAL);
     }
 
-    /// See "A rival that only checks a key can make a late commit partial" among the known issues.
     @Test
-    void knownIssueARivalThatChecksAKeyAndIsThenLostKeepsALatePartFromLanding() {
+    void aRivalThatChecksAKeyAndIsThenLostMakesNoPartial() {
         form(5, false);
         String other = COLLECTIONS.stream()
                 .filter(name -> !name.equals(lanes) && !name.equals(orders))
@@ -167,11 +165,7 @@ class LateCommitTest {
         stallCommits();
         world.runFor(WELL_WITHIN_THE_HOLD);
         assertThat(lookUp("rival").getOutcome()).isEqualTo(Outcome.Kind.LOST);
-        Outcome.Kind booking = lookUp().getOutcome();
-        assertThat(booking).isNotEqualTo(Outcome.Kind.PENDING);
-
-        assertThatThrownBy(() -> assertThat(booking).isEqualTo(Outcome.Kind.COMMITTED))
-                .isInstanceOf(AssertionError.class);
+        assertThat(lookUp().getOutcome()).isEqualTo(Outcome.Kind.COMMITTED);
     }
 
     enum Delay {

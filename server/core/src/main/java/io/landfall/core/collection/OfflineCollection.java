@@ -25,6 +25,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /// A member's copy of a collection, outside any cluster.
 public final class OfflineCollection extends OfflineReplica<CollectionReplica> {
@@ -144,10 +145,16 @@ public final class OfflineCollection extends OfflineReplica<CollectionReplica> {
         replica.openParts()
                 .forEach((ticket, part) -> ends.put(
                         ticket,
-                        part.overtakenAt() instanceof Bytes key
+                        rivalsKey(part) instanceof Bytes key
                                 ? new PartState.Dropped(Reason.OVERTAKEN, key, part.body())
                                 : new PartState.Dropped(Reason.UNDONE, Bytes.EMPTY, part.body())));
         return ends;
+    }
+
+    /// Nobody is left to ask about a rival that contests a part, so it counts as having landed.
+    private static @Nullable Bytes rivalsKey(CollectionReplica.OpenPart part) {
+        List<Contest.Rival> rivals = part.contest().rivals();
+        return rivals.isEmpty() ? part.overtakenAt() : rivals.getFirst().key();
     }
 
     /// They cover the tickets that have ended, and whose receipts are forgotten.

@@ -39,6 +39,9 @@ final class CommittedLogs {
         boolean isOpen = true;
         boolean isOvertaken;
 
+        /// The transactions that committed a part here that may conflict with it, while it was revoked.
+        final Set<Ticket> rivals = new HashSet<>();
+
         private Share(TransactionHeader header, Part part, long stagedOrder) {
             this.header = header;
             this.part = part;
@@ -86,7 +89,10 @@ final class CommittedLogs {
             case LoggedDecision.Revoked _ -> requireNonNull(share).revokedNanos = decidedNanos;
             case LoggedDecision.Overtaken _ -> requireNonNull(share).isOvertaken = true;
             case LoggedDecision.Restaged _ -> requireNonNull(share).revokedNanos = NEVER;
-            case LoggedDecision.Committed committed -> commit(collection, requireNonNull(share), committed.revision());
+            case LoggedDecision.Committed committed -> {
+                commit(collection, requireNonNull(share), committed.revision());
+                noteRival(collection, committed.ticket(), share.part);
+            }
             case LoggedDecision.Barred _ -> {
                 barred.add(part);
                 if (share != null) {
@@ -94,6 +100,24 @@ final class CommittedLogs {
                 }
             }
         }
+    }
+
+    private void noteRival(int collection, Ticket ticket, Part committed) {
+        for (Map<Integer, Share> ofTicket : shares.values()) {
+            if (ofTicket.get(collection) instanceof Share other
+                    && other.isOpen
+                    && other.revokedNanos != NEVER
+                    && (writesWhatIsUsed(committed, other.part) || writesWhatIsUsed(other.part, committed))) {
+                other.rivals.add(ticket);
+            }
+        }
+    }
+
+    private static boolean writesWhatIsUsed(Part writer, Part user) {
+        return writer.touches().stream()
+                .filter(Part.Touch::writes)
+                .anyMatch(write -> user.revision() != Part.UNCHECKED
+                        || user.touches().stream().anyMatch(use -> use.key().equals(write.key())));
     }
 
     private void commit(int collection, Share share, long revision) {

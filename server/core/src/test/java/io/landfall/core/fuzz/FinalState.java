@@ -118,6 +118,11 @@ final class FinalState {
                 shares.values().stream().allMatch(share -> share.landed() || share.isOvertaken),
                 "a partial lacks a part that no rival overtook",
                 attempt.id);
+        require(
+                shares.values().stream()
+                        .allMatch(share -> share.landed() || share.rivals.stream().anyMatch(this::mayHaveLanded)),
+                "a partial lacks a part whose rivals were all lost",
+                attempt.id);
         if (!isWhole && header.holdMillis() >= SHORTEST_PROMISED_HOLD_MILLIS) {
             long holdEndsNanos = requireNonNull(scene.commitSentNanos.get(ticket)) + header.holdNanos();
             require(
@@ -125,6 +130,13 @@ final class FinalState {
                     "a transaction is partial within its hold",
                     attempt.id);
         }
+    }
+
+    /// Nobody can tell of an outcome that has expired.
+    private boolean mayHaveLanded(Ticket rival) {
+        TransactionId id =
+                requireNonNull(logs.shares.get(rival)).values().iterator().next().header.id();
+        return answers.expired.contains(id) || requireNonNull(answers.outcomes.get(id)).landed();
     }
 
     private static boolean isTrue(PartState told, CommittedLogs.Share share) {

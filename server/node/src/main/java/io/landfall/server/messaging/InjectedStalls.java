@@ -52,11 +52,11 @@ public final class InjectedStalls {
                 switch (step.verb()) {
                     case INQUIRE -> Stall.Step.INQUIRE;
                     case RESTAGE -> Stall.Step.RESTAGE;
-                    case COMMIT -> Stall.Step.COMMIT;
+                    case COMMIT, FINISH -> Stall.Step.COMMIT;
                     case CANCEL, DISCARD, FREEZE -> Stall.Step.CANCEL;
                     case PEEK -> Stall.Step.STEP_UNSPECIFIED;
                 };
-            case ToLedger.PartReply _ -> Stall.Step.PART_REPLY;
+            case ToLedger.PartReply _, ToLedger.Yielded _ -> Stall.Step.PART_REPLY;
             case ToGateway.OutcomeReply _ -> Stall.Step.OUTCOME_REPLY;
             default -> Stall.Step.STEP_UNSPECIFIED;
         };

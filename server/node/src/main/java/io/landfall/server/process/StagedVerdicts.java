@@ -4,6 +4,7 @@ import io.landfall.core.collection.OfflineRivals;
 import io.landfall.core.model.Action;
 import io.landfall.core.model.Part;
 import io.landfall.core.model.PartState;
+import io.landfall.core.model.Reason;
 import io.landfall.core.model.Ticket;
 import io.landfall.core.model.Value;
 import io.landfall.core.wire.Bytes;
@@ -149,10 +150,11 @@ public final class StagedVerdicts {
     }
 
     /// The revoked parts of a chosen copy that give way to a part which may land. Of two that are revoked, the first
-    /// stays.
+    /// stays. A check that has contested one counts as landed, unless the part's own outcome shows otherwise.
     public Set<Ticket> overtaken(List<UnderWay> copy, long revision) {
         Map<Ticket, Part> bodies = new HashMap<>();
         Map<Bytes, Long> counters = new HashMap<>();
+        Set<Ticket> contested = new HashSet<>();
         List<Ticket> firm = new ArrayList<>();
         List<Ticket> revoked = new ArrayList<>();
         for (UnderWay fact : copy) {
@@ -160,6 +162,9 @@ public final class StagedVerdicts {
                     && part.decoded() instanceof PartState.Dropped dropped
                     && dropped.bodyBytes() > 0) {
                 bodies.put(part.ticket(), Part.decode(dropped.body()));
+                if (dropped.reason() == Reason.OVERTAKEN) {
+                    contested.add(part.ticket());
+                }
             } else if (fact instanceof UnderWay.Counter(String key, long value)) {
                 counters.put(Bytes.of(key), value);
             } else if (fact instanceof Staged part && of(part, groupOf(copy), revision) != Verdict.LEFT_OUT) {
@@ -171,7 +176,7 @@ public final class StagedVerdicts {
         Set<Ticket> overtaken = new HashSet<>();
         for (Ticket ticket : revoked) {
             Part body = bodies.getOrDefault(ticket, RIVAL_OF_ALL);
-            if (rivals.overtake(body)) {
+            if (contested.contains(ticket) || rivals.overtake(body)) {
                 overtaken.add(ticket);
             } else {
                 rivals.add(body);

@@ -13,10 +13,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /// Everything that the history says about one ID.
 public final class Dossier {
+    private static final Pattern TIMED =
+            Pattern.compile("(?i)[^~]*[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}(~.*)?");
+
     /// An outcome that an operation reported, final or pending.
     public record Told(Operation by, Outcome outcome) {}
 
@@ -83,6 +87,11 @@ public final class Dossier {
 
     public String id() {
         return id;
+    }
+
+    /// Whether a retention may cover it.
+    public boolean isTimed() {
+        return TIMED.matcher(id()).matches();
     }
 
     public String name() {

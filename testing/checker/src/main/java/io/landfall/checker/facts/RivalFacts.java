@@ -46,7 +46,7 @@ public final class RivalFacts {
     }
 
     /// Whether the outcome calls the part overtaken, and a conflicting rival can indeed have committed on the key that
-    /// it names, after the hold.
+    /// it names, after the hold. The rival of a partial must not have been lost.
     public boolean overtook(Dossier victim, Part part) {
         PartOutcome said = victim.outcomeOf(part);
         Use use = Use.byKey(part).get(said.getKey());
@@ -57,7 +57,13 @@ public final class RivalFacts {
         return fromNanos <= victim.finalNanos()
                 && byPlace.getOrDefault(new Place(part.getCollection(), said.getKey()), List.of()).stream()
                         .filter(rival -> !rival.dossier.equals(victim) && mayConflict(use, rival.use, said.getKey()))
+                        .filter(rival -> victim.outcome().getOutcome() != Outcome.Kind.PARTIAL || mayCountAsLanded(rival.dossier))
                         .anyMatch(rival -> mayHaveCommittedBetween(rival, fromNanos, victim.finalNanos()));
+    }
+
+    /// A loss may expire before the collection can ask about it.
+    private boolean mayCountAsLanded(Dossier rival) {
+        return rival.outcome().getOutcome() != Outcome.Kind.LOST || (facts.conditions().retention() && rival.isTimed());
     }
 
     /// Two adds to a key conflict when there is no room for all that are staged, which no history shows.

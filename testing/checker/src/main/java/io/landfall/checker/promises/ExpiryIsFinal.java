@@ -9,14 +9,10 @@ import io.landfall.checker.Operation;
 import io.landfall.checker.facts.Dossier;
 import io.landfall.checker.facts.Facts;
 import java.util.List;
-import java.util.regex.Pattern;
 
 /// Whether anything was pruned too soon, or a name with a prefix at all, depends on the operator's calls, which a
 /// history does not hold.
 final class ExpiryIsFinal extends Promise {
-    private static final Pattern TIMED =
-            Pattern.compile("(?i)[^~]*[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}(~.*)?");
-
     ExpiryIsFinal() {
         super(
                 "expiry",
@@ -42,7 +38,7 @@ final class ExpiryIsFinal extends Promise {
                         operation,
                         through);
             } else {
-                findings.require(TIMED.matcher(dossier.id()).matches(), "%s expired, but has no time", dossier.id());
+                findings.require(dossier.isTimed(), "%s expired, but has no time", dossier.id());
                 checkEffects(facts, dossier, operation, findings);
                 checkLaterCalls(dossier, operation, findings);
             }

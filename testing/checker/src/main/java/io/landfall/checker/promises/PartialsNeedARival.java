@@ -12,7 +12,7 @@ import io.landfall.checker.facts.Rules;
 
 /// A part is staged after it is submitted, and stays valid for its hold. So in a partial, some part that did not land
 /// must have gone from valid to invalid later than that, which only a rival's write to its keys can do, or have been
-/// overtaken later than that by the commit of a rival that conflicts with it.
+/// overtaken later than that by a rival that conflicts with it, and was not lost.
 final class PartialsNeedARival extends Promise {
     PartialsNeedARival() {
         super(

@@ -1,0 +1,98 @@
+package io.landfall.simulator;
+
+import static io.landfall.simulator.Scene.part;
+import static io.landfall.simulator.Scene.put;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.api.Outcome;
+import java.util.Arrays;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// COMMITs are held up past their holds, and rivals that only check a key commit meanwhile. All times are simulated.
+class LostRivalTest {
+    @AutoClose
+    private final Scene scene = new Scene("orders", "lanes", "other");
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLatePartStaysPendingAndLandsOnceItsRivalIsLost(boolean restarts) {
+        contestTheBooking();
+        submit("third", "hold { seconds: 60 } " + write("other"));
+        scene.pass(5);
+        if (restarts) {
+            for (Host host : scene.cluster.members()) {
+                host.machine.crash();
+                host.start();
+                scene.pass(0.5);
+                stallCommits("other");
+                scene.pass(5);
+            }
+        }
+        assertThat(outcome("booking")).isEqualTo(Outcome.Kind.PENDING);
+        stallCommits();
+        scene.pass(5);
+
+        assertThat(outcome("rival")).isEqualTo(Outcome.Kind.LOST);
+        assertThat(outcome("booking")).isEqualTo(Outcome.Kind.COMMITTED);
+    }
+
+    @Test
+    void itIsPartialIfThatRivalLands() {
+        contestTheBooking();
+        stallCommits();
+        scene.pass(5);
+
+        assertThat(outcome("rival")).isEqualTo(Outcome.Kind.COMMITTED);
+        assertThat(outcome("booking")).isEqualTo(Outcome.Kind.PARTIAL);
+    }
+
+    @Test
+    void aDropWaitsForIt() {
+        contestTheBooking();
+        var drop = scene.start("drop_collection { name: 'lanes' } deadline_millis: 60000");
+        submit("third", "hold { seconds: 60 } " + write("other"));
+        scene.pass(5);
+        stallCommits();
+
+        assertThat(drop.get().hasFailure()).isFalse();
+        assertThat(outcome("booking")).isEqualTo(Outcome.Kind.COMMITTED);
+    }
+
+    /// The rival's write is still held up when the booking's COMMIT gets through.
+    private void contestTheBooking() {
+        stallCommits("lanes", "other");
+        submit("booking", "hold {} " + write("orders") + write("lanes"));
+        submit("rival", "hold { seconds: 1 } " + check("lanes") + write("other"));
+        stallCommits("other");
+        scene.pass(3);
+        assertThat(scene.count("yielded")).isOne();
+        assertThat(outcome("booking")).isEqualTo(Outcome.Kind.PENDING);
+    }
+
+    private void submit(String id, String fields) {
+        var _ = scene.start("submit { id: '" + id + "' timeout { seconds: 60 } " + fields + " } deadline_millis: 1000");
+        scene.pass(1.5);
+    }
+
+    private Outcome.Kind outcome(String id) {
+        return scene.call("lookup { id: '" + id + "' }").getOutcome().getOutcome();
+    }
+
+    private void stallCommits(String... collections) {
+        scene.setFaults(Arrays.stream(collections)
+                .map(collection -> "stalls { collection: '" + collection + "' step: COMMIT }")
+                .collect(Collectors.joining()));
+    }
+
+    private static String write(String collection) {
+        return part(collection, put("k", 1, ""));
+    }
+
+    private static String check(String collection) {
+        return part(collection, "checks { key: 'k' }");
+    }
+}
