@@ -34,7 +34,7 @@ public final class OfflineRivals {
     public void add(Part part) {
         checksCollection |= part.revision() != Part.UNCHECKED;
         for (Part.Touch touch : part.touches()) {
-            writes |= touch.writes();
+            writes |= QuietRun.isEndedBy(touch);
             if (touch.writes()) {
                 written.add(touch.key());
             } else if (RangeUse.isKey(touch.key())) {
@@ -56,7 +56,7 @@ public final class OfflineRivals {
     }
 
     private boolean conflicts(Part.Touch touch) {
-        if (checksCollection && touch.writes()) {
+        if (checksCollection && QuietRun.isEndedBy(touch)) {
             return true;
         }
         return meetsInARange(touch)

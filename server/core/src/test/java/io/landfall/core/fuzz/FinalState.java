@@ -120,7 +120,8 @@ final class FinalState {
                 attempt.id);
         require(
                 shares.values().stream()
-                        .allMatch(share -> share.landed() || share.rivals.stream().anyMatch(this::mayHaveLanded)),
+                        .allMatch(
+                                share -> share.landed() || share.rivals.stream().anyMatch(this::mayHaveLanded)),
                 "a partial lacks a part whose rivals were all lost",
                 attempt.id);
         if (!isWhole && header.holdMillis() >= SHORTEST_PROMISED_HOLD_MILLIS) {
@@ -134,9 +135,14 @@ final class FinalState {
 
     /// Nobody can tell of an outcome that has expired.
     private boolean mayHaveLanded(Ticket rival) {
-        TransactionId id =
-                requireNonNull(logs.shares.get(rival)).values().iterator().next().header.id();
-        return answers.expired.contains(id) || requireNonNull(answers.outcomes.get(id)).landed();
+        TransactionId id = requireNonNull(logs.shares.get(rival))
+                .values()
+                .iterator()
+                .next()
+                .header
+                .id();
+        return answers.expired.contains(id)
+                || requireNonNull(answers.outcomes.get(id)).landed();
     }
 
     private static boolean isTrue(PartState told, CommittedLogs.Share share) {

@@ -80,6 +80,16 @@ public final class CommitOrder {
         return changes.get((int) revision - 1);
     }
 
+    /// Whether the second revision is the first, or follows it with only removals of cancelled expiries.
+    public boolean writesNothingBetween(long first, long second) {
+        return first == second
+                || (0 <= first
+                        && first < second
+                        && second <= last()
+                        && changes.subList((int) first, (int) second).stream()
+                                .allMatch(change -> change.getWritesCount() == 0 && !change.getDropped()));
+    }
+
     /// Where this ID first landed, or 0.
     public long revisionOf(String id) {
         return revisionOfId.getOrDefault(id, 0L);

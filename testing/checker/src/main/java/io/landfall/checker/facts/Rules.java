@@ -25,7 +25,7 @@ public final class Rules {
     /// Everything that speaks against the part when the collection is at this revision.
     public static List<Objection> objections(Part part, CommitOrder order, long revision) {
         var objections = new ArrayList<Objection>(0);
-        if (part.hasRevision() && part.getRevision() != revision) {
+        if (part.hasRevision() && !order.writesNothingBetween(part.getRevision(), revision)) {
             objections.add(new Objection(Reason.STALE, ""));
         }
         for (Check check : part.getChecksList()) {
