@@ -1,4 +1,4 @@
-# A rival that is lost can make another transaction partial (open)
+# A rival that is lost could make another transaction partial
 
 **How it showed.** A tester held up a booking's COMMIT to one collection for its whole hold. A rival checked the booking's key there, and wrote to another collection, where its own COMMIT was held up and overtaken.
 The rival was lost, and the booking was partial, though nobody had written its key. [The manual](../../docs/concepts/holds.md) says that a part lands after a rival that was lost. Every outcome was true.
@@ -17,10 +17,33 @@ The booking of the expected failure then commits. But meanwhile the check must e
 **Why it failed.** The first makes a partial in a collection that its COMMIT had reached in time, which is a worse breach of the same promise.
 The second locks a key of a sound collection for as long as another collection is cut off, which holds exist to prevent. By reading, two such rivals that each check what the other writes would also wait for ever.
 
-Two more were weighed and not built:
+Two more were weighed, and at first not built:
 
 - Let a check overtake nobody. That is the planted bug `serial-only-writers-overtake`, and gives up the serial order.
 - Commit the check, and keep the booking pending until the rival has an outcome. A collection would have to log who overtook each part, and ask their ledger shards before it drops one.
   This alone breaks no promise. It changes the protocol, its models and the format, to save one partial after two faults of over 10 s.
 
-**Test.** `LateCommitTest.knownIssueARivalThatChecksAKeyAndIsThenLostKeepsALatePartFromLanding`, which is expected to fail.
+## The third design
+
+A part that writes nothing now *contests* the revoked parts in its way ([rule 13](../../docs/design.md#the-protocol)). We modelled it first, in `contest.pml`, and the sketch above was wrong twice.
+
+| Version | What the model finds |
+| --- | --- |
+| Stay pending until the rival has an outcome (`BUG_ALWAYS_WAITS`) | Two transactions that each check what the other writes wait for ever. So "this alone breaks no promise" was a wrong guess |
+| Wait only if a write has landed, but still for the rival's *outcome* (`BUG_LANDED_IS_TOLD_ONLY_AT_THE_OUTCOME`) | The same two wait for ever if each has also written a key of its own. The question must be whether the rival has *landed*, which is known sooner |
+| The coordinator cancels a contested part that nothing waits for, and the part lands by itself once its rivals are lost (`BUG_A_YIELD_IS_FORGOTTEN`) | With two contested parts, one lands while the other is cancelled: a new partial with no rival |
+| **A part that is asked while contested yields, and then lands only after FINISH** | Holds, in 36,123 states. "Nothing is written and every open part has yielded" stays true, so cancelling needs no FREEZE |
+
+We also weighed breaking rings by age, as other waits do. The loser of that rule would be dropped for a rival that may yet be lost, which is the bug again.
+And we weighed having the late part's coordinator ask about the rivals. The collection asks instead, at once, so that its list stays short and the answer comes before a retention can remove it.
+
+**Cost.** A commit that meets no revoked part pays nothing new: no message, no logged byte, and one test of a flag at the coordinator. We did not measure it.
+A late transaction that used to end partial at once now stays pending for as long as its rival does. One that has written nothing is still lost to an undecided rival, and can be retried.
+
+**What is left.** In three cases nobody can tell the collection of the loss, and the rival counts as landed, which is safe for the serial order:
+
+- Its outcome has expired. The collection asks twice a second, so it must be cut off from the shard for longer than the retention. Keeping every loss until all its collections have asked would cost each ordinary loss a round.
+- A collection remembers 4 MiB of pairs of a part and an undecided rival, which is 3,500 to 25,000. Making the next check wait for room would bring the rings back.
+- The cluster is exported meanwhile. A contested part then lands only if its own outcome says so, since the copy may lag.
+
+**Tests.** `ContestTest` has the collection's side, `CoordinatorTest` the other, and `LostRivalTest` and `LateCommitTest` whole nodes. The checker and `ProtocolFuzzTest` no longer accept a lost rival as the reason for a partial.

@@ -9,3 +9,7 @@
 **Cost.** An application that lands an undone name again must also decide for itself to go on after each loss.
 
 **Tests.** `RestoredNamesTest.anUndoneNameLandsAsItsNextIdAndNoLossOfItIsRetryable`.
+
+**Clusters that were restored before that fix** kept their short lists, also after an upgrade. Finding them all would take a scan of every shard. Instead, the submit that meets a spent `nextId` adds that loss to the name's row, and its answer has the next number.
+So an application that follows `nextId` gets one replayed loss for each attempt that was left out. Only the attempt that is being offered is added: a lower one may have been dropped from a full list, and would be counted twice. No format changed.
+`CoordinatorTest.aSpentAttemptThatItsNamesRowLacksIsNotOfferedAgain` puts an older row back to make that state.

@@ -12,7 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/// COMMITs are held up past their holds, and rivals that only check a key commit meanwhile. All times are simulated.
+/// COMMITs are held up past their holds, and rivals that only check a key commit meanwhile. All times are
+/// simulated.
 class LostRivalTest {
     @AutoClose
     private final Scene scene = new Scene("orders", "lanes", "other");

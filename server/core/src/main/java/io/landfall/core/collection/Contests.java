@@ -15,15 +15,16 @@ import io.landfall.core.wire.Encoder;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/// The revoked parts that conflict with a committed part which wrote nothing. That part's transaction may yet be lost,
-/// and then has no place in the serial order. So it only *contests* them, until its shard says whether it landed.
+/// The revoked parts that conflict with a committed part which wrote nothing. That part's transaction may yet be
+/// lost, and then has no place in the serial order. So it only *contests* them, until its shard says whether it
+/// landed.
 ///
 /// Invariants:
 /// - A contested part is neither staged nor committed.
 /// - One that is asked to be *yields*. From then on it lands only if its transaction has written elsewhere, so a
 ///   coordinator that finds no such write can cancel it without making a partial.
-/// - So only a transaction that has landed waits for a rival, and nobody waits for one that has landed. No ring of
-///   waits can form.
+/// - So only a transaction that has landed waits for a rival, and nobody waits for one that has landed. No ring
+///   of waits can form.
 final class Contests {
     private static final long ASK_AGAIN_NANOS = MILLISECONDS.toNanos(500);
 
@@ -85,7 +86,8 @@ final class Contests {
         bytes += rival.bytes();
     }
 
-    /// For a part that is overtaken, staged or finished. The decision that does so ends its contest in the log too.
+    /// For a part that is overtaken, staged or finished. The decision that does so ends its contest in the log
+    /// too.
     void end(LivePart part) {
         if (!part.contest.isNone()) {
             part.contest.rivals().forEach(rival -> unindex(part, rival));
@@ -102,8 +104,8 @@ final class Contests {
         bytes -= rival.bytes();
     }
 
-    /// Says whether a RESTAGE or COMMIT must stop here. One that waits claims no keys, since the rival may take as long
-    /// as another collection's fault.
+    /// Says whether a RESTAGE or COMMIT must stop here. One that waits claims no keys, since the rival may take
+    /// as long as another collection's fault.
     boolean holdsBack(LivePart part) {
         if (part.contest.isNone()) {
             return false;

@@ -8,17 +8,18 @@ import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
 import org.jspecify.annotations.Nullable;
 
-/// A collection's latest run of revisions at which every key that a client can see was the same. Each but the first
-/// only removed cancelled expiries. So a check of the whole collection means the same at any of them.
+/// A collection's latest run of revisions at which every key that a client can see was the same. Each but the
+/// first only removed cancelled expiries. So a check of the whole collection means the same at any of them.
 ///
-/// A collection has one from the moment that its log says so, and then under every leader, whatever that one's catalog
-/// knows of the cluster's version. Until then such a removal is a write like any other.
+/// A collection has one from the moment that its log says so, and then under every leader, whatever that one's
+/// catalog knows of the cluster's version. Until then such a removal is a write like any other.
 record QuietRun(long first, long last) {
     static final QuietRun EMPTY = new QuietRun(0, 0);
 
     private static final Bytes ROW = Bytes.of("quiet run");
 
-    /// Whether it writes a key that a client can see. A part that writes only timers' rows removes cancelled expiries.
+    /// Whether it writes a key that a client can see. A part that writes only timers' rows removes cancelled
+    /// expiries.
     static boolean isEndedBy(Part.Touch touch) {
         return touch.writes() && !Timer.isRow(touch.key());
     }

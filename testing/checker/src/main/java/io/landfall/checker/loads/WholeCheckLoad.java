@@ -19,7 +19,8 @@ import java.util.random.RandomGenerator;
 
 /// Now and then sets an expiry and cancels it, and checks the whole collection at the revisions of earlier scans.
 ///
-/// Each write also raises a counter. So two scans show the same revisions only if no key was written between them.
+/// Each write also raises a counter. So two scans show the same revisions only if no key was written between
+/// them.
 final class WholeCheckLoad extends SideLoad {
     private final Map<String, ScanResponse> earlierScans = new HashMap<>();
 
