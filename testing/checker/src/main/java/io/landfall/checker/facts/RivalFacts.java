@@ -57,13 +57,15 @@ public final class RivalFacts {
         return fromNanos <= victim.finalNanos()
                 && byPlace.getOrDefault(new Place(part.getCollection(), said.getKey()), List.of()).stream()
                         .filter(rival -> !rival.dossier.equals(victim) && mayConflict(use, rival.use, said.getKey()))
-                        .filter(rival -> victim.outcome().getOutcome() != Outcome.Kind.PARTIAL || mayCountAsLanded(rival.dossier))
+                        .filter(rival -> victim.outcome().getOutcome() != Outcome.Kind.PARTIAL
+                                || mayCountAsLanded(rival.dossier))
                         .anyMatch(rival -> mayHaveCommittedBetween(rival, fromNanos, victim.finalNanos()));
     }
 
     /// A loss may expire before the collection can ask about it.
     private boolean mayCountAsLanded(Dossier rival) {
-        return rival.outcome().getOutcome() != Outcome.Kind.LOST || (facts.conditions().retention() && rival.isTimed());
+        return rival.outcome().getOutcome() != Outcome.Kind.LOST
+                || (facts.conditions().retention() && rival.isTimed());
     }
 
     /// Two adds to a key conflict when there is no room for all that are staged, which no history shows.

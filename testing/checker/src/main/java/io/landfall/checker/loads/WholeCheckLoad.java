@@ -38,7 +38,10 @@ final class WholeCheckLoad extends SideLoad {
         int draw = random.nextInt(20);
         if (draw == 0) {
             Put.Builder put = Put.newBuilder().setKey("k").setInt(1);
-            write(collection, put.clone().setTtl(Durations.fromMillis(pick(List.of(100, 300, 1_000)))), () -> write(collection, put, () -> {}));
+            write(
+                    collection,
+                    put.clone().setTtl(Durations.fromMillis(pick(List.of(100, 300, 1_000)))),
+                    () -> write(collection, put, () -> {}));
         } else if (draw < 6) {
             scan(collection, present -> check(collection, present));
         }
