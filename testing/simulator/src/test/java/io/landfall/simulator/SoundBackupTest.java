@@ -302,7 +302,7 @@ class SoundBackupTest {
                 .isInstanceOf(SimulatedAccess.Killed.class);
 
         assertThat(cuts).hasValue(4);
-        assertThat(restored.restore(folder, new Target.Latest())).isEmpty();
+        assertThat(restored.restore(folder, new Target.Latest())).containsExactly("later");
         assertThat(restored.counter("money")).isEqualTo(1);
     }
 

@@ -39,7 +39,7 @@ public final class BackupFolder {
         this.saveAfterBytes = saveAfterBytes;
     }
 
-    ChainWriter writerOf(Chain chain) throws IOException {
+    ChainWriter writerOf(Chain chain) {
         return new ChainWriter(chain, saveAfterBytes);
     }
 

@@ -10,6 +10,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /// Appends to a [Chain]. Its lock guards the chain's [Manifest].
 ///
@@ -25,17 +27,16 @@ final class ChainWriter implements AutoCloseable {
     /// Keeps manifests in order. Pages are appended while it is held.
     private final Object saving = new Object();
 
-    private FileChannel file;
+    /// Null until something is written, so that a chain which gets nothing is left as it is.
+    private @Nullable FileChannel file;
+
+    private boolean isClosed;
     private long unsavedBytes;
 
-    ChainWriter(Chain chain, long saveAfterBytes) throws IOException {
+    ChainWriter(Chain chain, long saveAfterBytes) {
         this.saveAfterBytes = saveAfterBytes;
         this.chain = chain;
         manifest = chain.manifest;
-        if (manifest.files.isEmpty()) {
-            manifest.files.add(0L);
-        }
-        file = openLast();
     }
 
     /// Says whether a save is due.
@@ -44,18 +45,20 @@ final class ChainWriter implements AutoCloseable {
     synchronized boolean append(Frame frame, byte[] records, Runnable progress) {
         long length = (long) Frame.HEAD_BYTES + records.length;
         try {
+            FileChannel last = lastFile();
             if (manifest.files.getLast() >= FULL_FILE_BYTES) {
-                file.force(true);
-                file.close();
+                last.force(true);
+                last.close();
+                file = null;
                 manifest.files.add(0L);
-                file = openLast();
+                last = lastFile();
             }
-            writeFully(file, frame.encode(manifest.id, manifest.bytes(), records), manifest.files.getLast());
-            writeFully(file, ByteBuffer.wrap(records), manifest.files.getLast() + Frame.HEAD_BYTES);
+            writeFully(last, frame.encode(manifest.id, manifest.bytes(), records), manifest.files.getLast());
+            writeFully(last, ByteBuffer.wrap(records), manifest.files.getLast() + Frame.HEAD_BYTES);
         } catch (IOException e) {
             throw cannotWrite(e);
         }
-        manifest.files.add(manifest.files.removeLast() + length);
+        manifest.files.set(manifest.files.size() - 1, manifest.files.getLast() + length);
         progress.run();
         unsavedBytes += length;
         boolean isDue = unsavedBytes >= saveAfterBytes;
@@ -63,17 +66,20 @@ final class ChainWriter implements AutoCloseable {
         return isDue;
     }
 
-    /// @param update changes the manifest, after the last frame that this saves
-    void save(Runnable update) {
+    /// @param update may change the manifest, after the last frame that this saves, and says whether to save
+    void saveIf(BooleanSupplier update) {
         synchronized (saving) {
-            byte[] encoded;
-            Path last;
-            synchronized (this) {
-                update.run();
-                encoded = manifest.encode();
-                last = chain.file(manifest.files.size() - 1);
-            }
             try {
+                byte[] encoded;
+                Path last;
+                synchronized (this) {
+                    var _ = lastFile();
+                    if (!update.getAsBoolean()) {
+                        return;
+                    }
+                    encoded = manifest.encode();
+                    last = chain.file(manifest.files.size() - 1);
+                }
                 sync(last);
                 saveManifest(chain.folder(), encoded);
             } catch (IOException e) {
@@ -98,11 +104,24 @@ final class ChainWriter implements AutoCloseable {
         }
     }
 
-    private FileChannel openLast() throws IOException {
-        FileChannel opened = FileChannel.open(chain.file(manifest.files.size() - 1), CREATE, WRITE)
-                .truncate(manifest.files.getLast());
-        sync(chain.folder());
-        return opened;
+    /// Once it is closed, another backup may be writing to the chain.
+    synchronized void requireOpen() {
+        if (isClosed) {
+            throw new BackupException("this backup has stopped writing to " + chain.folder());
+        }
+    }
+
+    private FileChannel lastFile() throws IOException {
+        requireOpen();
+        if (file == null) {
+            if (manifest.files.isEmpty()) {
+                manifest.files.add(0L);
+            }
+            file = FileChannel.open(chain.file(manifest.files.size() - 1), CREATE, WRITE)
+                    .truncate(manifest.files.getLast());
+            sync(chain.folder());
+        }
+        return file;
     }
 
     private static void writeFully(FileChannel channel, ByteBuffer bytes, long at) throws IOException {
@@ -117,7 +136,14 @@ final class ChainWriter implements AutoCloseable {
     }
 
     @Override
-    public synchronized void close() throws IOException {
-        file.close();
+    public void close() throws IOException {
+        synchronized (saving) {
+            synchronized (this) {
+                isClosed = true;
+                if (file != null) {
+                    file.close();
+                }
+            }
+        }
     }
 }

@@ -1,0 +1,280 @@
+package io.landfall.backup;
+
+import com.google.protobuf.ByteString;
+import io.landfall.api.BackupCatalog;
+import io.landfall.api.BackupRequest;
+import io.landfall.api.BackupResponse;
+import io.landfall.core.directory.Catalog;
+import io.landfall.core.ledger.LedgerRecords;
+import io.landfall.core.model.Cut;
+import io.landfall.core.model.PartState;
+import io.landfall.core.model.TransactionOutcome;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Decoder;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/// Copies a cluster's groups into one [Chain]. Any thread may call, and a group is copied by one at a time.
+///
+/// Invariant: a saved catalog has each collection that a saved cut names. It also has those of later landings, unless
+/// the directory did not answer, and a restore then makes up their names.
+final class ChainCopier implements Standby.Copier, AutoCloseable {
+    /// All of it has been copied, and it has yet to be saved.
+    record CopiedCut(RestorePoint point, boolean lacksCatalog) {}
+
+    private final ClusterAccess cluster;
+    private final Manifest manifest;
+    private final ChainWriter writer;
+    private final Reporter reporter;
+    private final CopyPace pace;
+    private final HistoryCheck history;
+
+    /// How many answers have replaced the catalog.
+    private volatile long catalogsTaken;
+
+    ChainCopier(ClusterAccess cluster, BackupFolder folder, Chain chain, Reporter reporter) {
+        this.cluster = cluster;
+        manifest = chain.manifest;
+        writer = folder.writerOf(chain);
+        this.reporter = reporter;
+        pace = new CopyPace(cluster);
+        history = new HistoryCheck(cluster, chain);
+    }
+
+    @Override
+    public int shards() {
+        return manifest.shards();
+    }
+
+    @Override
+    public long bytes() {
+        return manifest.bytes();
+    }
+
+    @Override
+    public void catchUp(int group) {
+        if (group == Catalog.DIRECTORY) {
+            copyCatalog();
+        } else {
+            copyRows(group);
+            copyLog(group);
+        }
+    }
+
+    @Override
+    public void save(Set<Integer> unanswered) {
+        writer.saveIf(() -> {
+            var _ = manifest.namesEveryGroup() || tryToCopyCatalog();
+            manifest.unanswered = unanswered;
+            return true;
+        });
+    }
+
+    /// The shards go first, so that every change after a collection's first page has its outcome in the copied feed.
+    void copyAllRows() {
+        cluster.forEach(IntStream.rangeClosed(1, shards()), CopyPace.MOST_PAGES, this::copyRows);
+        copyCatalog();
+        cluster.forEach(
+                manifest.collections()
+                        .filter(group -> !manifest.collection(group).getUnborn()),
+                CopyPace.MOST_PAGES,
+                this::copyRows);
+    }
+
+    void copyFeeds(int firstShard) {
+        cluster.forEach(IntStream.rangeClosed(firstShard, shards()), CopyPace.MOST_PAGES, this::copyLog);
+    }
+
+    /// Takes a cut, and copies the first shard's feed as far as that.
+    void takeCut() {
+        long cut = cluster.step(request(0).setTakeCut(true)).getCut();
+        synchronized (writer) {
+            if (manifest.firstCut == 0) {
+                // An errand may have copied this cut already, and later ones.
+                manifest.firstCut = Math.max(cut, manifest.seen.cut());
+                manifest.firstMillis = manifest.seen.cut() == manifest.firstCut ? manifest.seen.millis() : 0;
+            }
+        }
+        copyLog(Cut.DRIVER);
+    }
+
+    boolean seesANewCut() {
+        writer.requireOpen();
+        copyLog(Cut.DRIVER);
+        return !manifest.seen.equals(manifest.last);
+    }
+
+    /// A cut is logged after all its outcomes, so the feeds as they are now have them.
+    ///
+    /// @param needsCatalog false for a follower. Transactions go on without the directory, so it does too
+    CopiedCut copySeenCut(boolean needsCatalog) {
+        RestorePoint cut = manifest.seen;
+        copyFeeds(Cut.DRIVER + 1);
+        boolean hasCatalog = !needsCatalog && tryToCopyCatalog();
+        if (!hasCatalog && (needsCatalog || !manifest.namesEveryGroup())) {
+            copyCatalog();
+            hasCatalog = true;
+        }
+        cluster.forEach(
+                manifest.collections().filter(group -> group(group).named > group(group).position),
+                CopyPace.MOST_PAGES,
+                this::copyLog);
+        return new CopiedCut(cut, !hasCatalog);
+    }
+
+    void saveCut(CopiedCut cut) {
+        synchronized (writer) {
+            manifest.last = cut.point;
+        }
+        save(cut.lacksCatalog ? Set.of(Catalog.DIRECTORY) : Set.of());
+    }
+
+    void report() {
+        var _ = cluster.step(request(0).setBackedUp(manifest.last.millis()));
+    }
+
+    void copyCatalog() {
+        var _ = copyCatalog(() -> Optional.of(cluster.step(request(0).setDescribe(true))));
+    }
+
+    private boolean tryToCopyCatalog() {
+        return copyCatalog(() -> cluster.tryStep(request(0).setDescribe(true)));
+    }
+
+    /// Asks again if another answer came meanwhile, since either may be the older.
+    private boolean copyCatalog(Supplier<Optional<BackupResponse>> describe) {
+        while (true) {
+            long takenBefore = catalogsTaken;
+            Optional<BackupResponse> answer = describe.get();
+            if (answer.isEmpty() || take(answer.get().getCatalog(), takenBefore)) {
+                return answer.isPresent();
+            }
+        }
+    }
+
+    private synchronized boolean take(BackupCatalog catalog, long takenBefore) {
+        if (catalogsTaken != takenBefore) {
+            return false;
+        }
+        if (!manifest.isContinuedBy(catalog)) {
+            throw HistoryCheck.otherHistory();
+        }
+        manifest.catalog = Manifest.requireKnown(catalog, "the cluster");
+        catalogsTaken = takenBefore + 1;
+        return true;
+    }
+
+    private void copyRows(int number) {
+        Manifest.Group group = group(number);
+        synchronized (group) {
+            copyRows(number, group);
+        }
+    }
+
+    private void copyLog(int number) {
+        Manifest.Group group = group(number);
+        synchronized (group) {
+            copyLog(number, group);
+        }
+    }
+
+    private void copyRows(int number, Manifest.Group group) {
+        while (!group.hasAllRows) {
+            BackupResponse page = pace.page(request(number).setRowsFrom(ByteString.copyFrom(group.nextKey.array())));
+            Anchor anchor = page.getEnd() == group.anchor.position()
+                    ? group.anchor
+                    : history.anchorAt(number, page.getEnd()).orElse(group.anchor);
+            history.require(number, group.anchor);
+            append(
+                    new Frame(number, false, page.getEnd(), 0, page.getRecords().size()),
+                    page.getRecords().toByteArray(),
+                    () -> {
+                        group.position = group.nextKey.isEmpty() ? page.getEnd() : group.position;
+                        group.nextKey = new Bytes(page.getNext().toByteArray());
+                        group.hasAllRows = group.nextKey.isEmpty();
+                        group.anchor = anchor;
+                        group.horizonMillis = Math.max(group.horizonMillis, page.getHorizonMillis());
+                    });
+        }
+    }
+
+    /// Copies a shard's feed at least as far as it goes now, and a collection's changes as far as the feeds name them.
+    private void copyLog(int number, Manifest.Group group) {
+        boolean isShard = number <= manifest.shards();
+        if (!isShard && group.position == 0) {
+            synchronized (writer) {
+                group.position = manifest.firstRevision(number);
+            }
+        }
+        for (long end = isShard ? Long.MAX_VALUE : group.named; group.position < end; ) {
+            BackupResponse page = cluster.step(request(number)
+                    .setLogAfter(group.position)
+                    .setNeeded(Math.clamp(end - group.position, 1, Integer.MAX_VALUE)));
+            if (page.getEnd() < (isShard ? group.position : end)) {
+                throw HistoryCheck.otherHistory();
+            }
+            end = Math.min(end, page.getEnd());
+            if (page.getReached() > group.position) {
+                history.require(number, group.anchor);
+                byte[] records = page.getRecords().toByteArray();
+                Anchor anchor = Anchor.ofLastEntry(records, page.getReached(), isShard);
+                append(new Frame(number, true, group.position, page.getReached(), records.length), records, () -> {
+                    group.position = page.getReached();
+                    group.anchor = anchor;
+                    group.horizonMillis = Math.max(group.horizonMillis, page.getHorizonMillis());
+                    if (isShard) {
+                        note(new Decoder(records));
+                    }
+                });
+            }
+        }
+    }
+
+    private void note(Decoder feed) {
+        while (feed.hasMore()) {
+            switch (LedgerRecords.readEntry(feed)) {
+                case LedgerRecords.Landed landed -> landed.outcome().parts().forEach(this::note);
+                case LedgerRecords.CutKept(Cut cut) -> {
+                    manifest.seen = new RestorePoint(cut.number(), cut.millis());
+                    manifest.firstMillis = cut.number() == manifest.firstCut ? cut.millis() : manifest.firstMillis;
+                }
+                case LedgerRecords.Other _ -> {}
+            }
+        }
+    }
+
+    private void note(TransactionOutcome.Share part) {
+        Manifest.Group collection = manifest.group(part.collection());
+        if (part.partState() instanceof PartState.Committed(long revision)) {
+            collection.named = Math.max(collection.named, revision);
+        }
+    }
+
+    private void append(Frame frame, byte[] records, Runnable progress) {
+        if (writer.append(frame, records, progress)) {
+            writer.saveIf(() -> tryToCopyCatalog() || manifest.namesEveryGroup());
+        }
+        reporter.advance((long) Frame.HEAD_BYTES + records.length);
+    }
+
+    private Manifest.Group group(int number) {
+        synchronized (writer) {
+            return manifest.group(number);
+        }
+    }
+
+    private BackupRequest.Builder request(int group) {
+        return BackupRequest.newBuilder()
+                .setCluster(manifest.catalog.getCluster())
+                .setGroup(group);
+    }
+
+    /// A thread that still waits for an answer can add nothing after this.
+    @Override
+    public void close() throws IOException {
+        writer.close();
+    }
+}
