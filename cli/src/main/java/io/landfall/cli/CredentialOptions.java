@@ -4,6 +4,7 @@ import io.landfall.client.Credentials;
 import io.landfall.local.LocalCluster;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
@@ -50,7 +51,8 @@ final class CredentialOptions {
         Path dir = command.matchedOptionValue("--dir", null);
         // Not every command means a cluster by it.
         if (dir == null || ca != null || !LocalCluster.exists(dir)) {
-            Credentials.setDefaults(Credentials.fromEnvironment(ca, token));
+            Credentials.setDefaults(Credentials.fromEnvironment(
+                    orVariable(ca, "LANDFALL_CA"), orVariable(token, "LANDFALL_TOKEN_FILE")));
         } else if (token != null) {
             Credentials.setDefaults(
                     Credentials.fromFiles(LocalCluster.authorityIn(dir).resolve("ca.crt"), token));
@@ -58,6 +60,15 @@ final class CredentialOptions {
             try (LocalCluster cluster = LocalCluster.open(dir)) {
                 Credentials.setDefaults(cluster.credentials());
             }
+        }
+    }
+
+    private static @Nullable Path orVariable(@Nullable Path given, String variable) {
+        String value = System.getenv(variable);
+        try {
+            return given != null || value == null || value.isBlank() ? given : new LocalPath().convert(value);
+        } catch (CommandLine.TypeConversionException refusal) {
+            throw new IllegalArgumentException(variable + ": " + refusal.getMessage(), refusal);
         }
     }
 }
