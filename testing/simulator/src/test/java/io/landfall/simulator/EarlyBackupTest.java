@@ -130,7 +130,7 @@ class EarlyBackupTest {
         byte[] bytes = Files.readAllBytes(manifest);
         Decoder in = new Decoder(bytes, bytes.length - Integer.BYTES);
         Encoder out = new Encoder().bytes(in.bytes()).number(1);
-        assertThat(in.number()).isEqualTo(2);
+        assertThat(in.number()).isEqualTo(3);
         out.fixed(in.fixed()).array(in.array()).list(in.list(Decoder::number), (length, to) -> to.number(length));
         long groups = in.number();
         out.number(groups);

@@ -2,7 +2,9 @@ package io.landfall.backup;
 
 import io.landfall.core.collection.CollectionRecords;
 import io.landfall.core.ledger.LedgerRecords;
+import io.landfall.core.wire.ClusterVersion;
 import io.landfall.core.wire.Decoder;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /// The latest entry of a group's log that a backup rests on. A group that still has it has the history that was copied.
@@ -10,15 +12,19 @@ import java.util.zip.CRC32C;
 record Anchor(long position, int checksum) {
     static final Anchor NONE = new Anchor(0, 0);
 
+    /// Where erasures are possible, it covers only what they leave of a feed's entry.
+    ///
     /// @param reached the position of the page's last entry
-    static Anchor ofLastEntry(byte[] page, long reached, boolean isFeed) {
+    static Anchor ofLastEntry(byte[] page, long reached, boolean isFeed, int clusterVersion) {
         int start = 0;
         for (Decoder in = new Decoder(page); in.hasMore(); ) {
             start = in.position();
             var _ = isFeed ? LedgerRecords.readEntry(in) : CollectionRecords.readChange(in);
         }
+        byte[] entry = Arrays.copyOfRange(page, start, page.length);
+        boolean isErasable = isFeed && entry.length > 0 && clusterVersion >= ClusterVersion.ERASURES;
         CRC32C crc = new CRC32C();
-        crc.update(page, start, page.length - start);
+        crc.update(isErasable ? LedgerRecords.withoutActions(entry) : entry);
         return new Anchor(reached, (int) crc.getValue());
     }
 }

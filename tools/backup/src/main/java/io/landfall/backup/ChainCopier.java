@@ -220,7 +220,8 @@ final class ChainCopier implements Standby.Copier, AutoCloseable {
             if (page.getReached() > group.position) {
                 history.require(number, group.anchor);
                 byte[] records = page.getRecords().toByteArray();
-                Anchor anchor = Anchor.ofLastEntry(records, page.getReached(), isShard);
+                Anchor anchor =
+                        Anchor.ofLastEntry(records, page.getReached(), isShard, manifest.catalog.getClusterVersion());
                 append(new Frame(number, true, group.position, page.getReached(), records.length), records, () -> {
                     group.position = page.getReached();
                     group.anchor = anchor;
