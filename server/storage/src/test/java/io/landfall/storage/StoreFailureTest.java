@@ -60,10 +60,13 @@ class StoreFailureTest {
     }
 
     @Test
-    void aStoreDoesNotLetTheLocaleTranslateItsErrors(@TempDir Path folder) {
-        assumeTrue(ErrorLanguage.setLocale("C.UTF-8") != null || ErrorLanguage.setLocale("en_US.UTF-8") != null);
-        RocksStore.open(folder, _ -> {}).close();
-        assertThat(ErrorLanguage.setLocale(null)).isEqualTo("C");
+    void aStoreDoesNotLetTheLocaleTranslateItsErrorsOrItsNumbers(@TempDir Path folder) {
+        for (int category : new int[] {ErrorLanguage.LC_MESSAGES, ErrorLanguage.LC_NUMERIC}) {
+            assumeTrue(ErrorLanguage.setLocale(category, "C.UTF-8") != null
+                    || ErrorLanguage.setLocale(category, "en_US.UTF-8") != null);
+            RocksStore.open(folder, _ -> {}).close();
+            assertThat(ErrorLanguage.setLocale(category, null)).isEqualTo("C");
+        }
     }
 
     private static StoreFailure.Kind kindOfFailedOpen(String error) {
