@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /// Copies every row of history as any member saves it. The checker needs each commit order from its start, and
 /// under a retention no client could be sure of reading it in time. It also shows a member that has diverged and
@@ -30,13 +31,21 @@ final class Archive implements World.StoreWatcher {
     private final Map<Integer, String> names = new HashMap<>();
     private final Map<Integer, Set<List<Change>>> rows = new TreeMap<>();
 
+    private Predicate<String> isIgnored = _ -> false;
+
+    /// For collections whose rows an erasure writes again, when pruning may have taken values that they leave out.
+    void ignore(Predicate<String> collections) {
+        isIgnored = collections;
+    }
+
     @Override
     public void put(int group, Store.Table table, byte[] key, byte[] value, Store.View saved) {
-        if (table == Store.Table.HISTORY) {
+        if (table == Store.Table.HISTORY && !isIgnored.test(nameOf(group))) {
             List<Change> changes = new ArrayList<>();
             SavedChanges.forEachIn(key, value, StoredRows.view(saved), changes::add);
             rows.computeIfAbsent(group, _ -> new LinkedHashSet<>()).add(changes);
-        } else if (group == Catalog.DIRECTORY
+        } else if (table != Store.Table.HISTORY
+                && group == Catalog.DIRECTORY
                 && key[0] == EVENT_ROW
                 && Catalog.Event.read(new Decoder(value)) instanceof Catalog.Group placed) {
             names.put(placed.id(), placed.name());

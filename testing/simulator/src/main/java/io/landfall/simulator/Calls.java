@@ -7,6 +7,7 @@ import io.landfall.simulator.world.SimulatedProcess;
 import io.landfall.simulator.world.World;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// Carries clients' calls to nodes, and records each with its answer, or without one.
@@ -21,6 +22,7 @@ final class Calls {
     private final Diary diary;
     private long tags;
     private int open;
+    private Predicate<String> isJudged = _ -> true;
 
     Calls(World world, SimulatedCluster cluster, Diary diary) {
         this.world = world;
@@ -40,6 +42,25 @@ final class Calls {
         }
         open++;
         new Exchange(host, call.setTag(++tags).build(), done).start();
+    }
+
+    /// Leaves the transactions of other collections out of the cluster's stream, since the history lacks their calls.
+    void recordStreamOf(List<String> collections) {
+        isJudged = collections::contains;
+    }
+
+    private Answer judgedPartOf(Answer answer) {
+        if (!answer.hasClusterChanges()) {
+            return answer;
+        }
+        var events = answer.getClusterChanges().getEventsList().stream()
+                .filter(event -> event.getTransaction().getOutcome().getPartsList().stream()
+                        .allMatch(part -> isJudged.test(part.getCollection())))
+                .toList();
+        return answer.toBuilder()
+                .setClusterChanges(
+                        answer.getClusterChanges().toBuilder().clearEvents().addAllEvents(events))
+                .build();
     }
 
     boolean allEnded() {
@@ -80,7 +101,7 @@ final class Calls {
                 if (++answers > 1 || answer.getTag() != call.getTag()) {
                     throw new AssertionError("a second or mistagged answer to " + call + ": " + answer);
                 }
-                end(answer);
+                end(judgedPartOf(answer));
             });
         }
 

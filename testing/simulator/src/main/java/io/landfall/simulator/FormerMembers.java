@@ -33,7 +33,6 @@ final class FormerMembers {
     private final FaultBudget budget;
     private final Diary diary;
     private final boolean replacesByItself;
-    private final Set<String> groups;
 
     private final Map<Host, List<Machine.Image>> backups = new HashMap<>();
     /// In the order in which they went.
@@ -57,7 +56,6 @@ final class FormerMembers {
         this.diary = diary;
         Duration replaceAfter = plan.settings().balancing().replaceAfter();
         replacesByItself = !replaceAfter.isZero() && replaceAfter.compareTo(TO_LEAVE) < 0;
-        groups = cluster.voters().keySet();
     }
 
     /// Call on a cluster that is whole and quiet. Returns once every member has been started again.
@@ -175,7 +173,7 @@ final class FormerMembers {
         return world.runUntilSeen(
                 () -> {
                     noteWhoHasLeft();
-                    return left.containsAll(going) && groupsLed().size() == groups.size();
+                    return left.containsAll(going) && groupsLed().keySet().containsAll(groups());
                 },
                 isCutShort ? upTo(TO_MEET) : TO_LEAVE);
     }
@@ -187,9 +185,17 @@ final class FormerMembers {
     }
 
     private boolean hasNoVote(Host host, Map<String, GroupStatus> led) {
-        return led.keySet().containsAll(groups)
+        return led.keySet().containsAll(groups())
                 && led.values().stream()
                         .noneMatch(group -> group.getVotersList().contains(host.id()));
+    }
+
+    /// Collections may be dropped and made meanwhile. A majority of each group runs.
+    private List<String> groups() {
+        return cluster.running().stream()
+                .flatMap(host -> host.status().getGroupsList().stream())
+                .map(GroupStatus::getName)
+                .toList();
     }
 
     private Map<String, GroupStatus> groupsLed() {

@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
 record Life(int turnover, Disaster.@Nullable Kind disaster, double lateWaking) {
     private static final int MOST_FOUNDERS_REPLACED = 10;
 
-    static Life draw(World world, Plan plan) {
+    static Life draw(World world, Plan plan, double chanceOfDisaster) {
         return new Life(
                 plan.nodes() <= MOST_FOUNDERS_REPLACED && world.chance(0.12) ? world.pick(List.of(2, 5, 5)) : 0,
-                world.chance(0.15) ? world.pick(List.of(Disaster.Kind.values())) : null,
+                world.chance(chanceOfDisaster) ? world.pick(List.of(Disaster.Kind.values())) : null,
                 world.pick(List.of(0.01, 0.01, 0.2)));
     }
 }

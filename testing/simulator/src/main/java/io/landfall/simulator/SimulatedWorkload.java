@@ -35,6 +35,7 @@ final class SimulatedWorkload {
     private int names;
     private int declines;
     private int booking;
+    private Runnable whenResumed = () -> {};
     private boolean stopped;
     private double atomicShare;
 
@@ -162,6 +163,11 @@ final class SimulatedWorkload {
     void resume() {
         stopped = false;
         start();
+        whenResumed.run();
+    }
+
+    void whenResumed(Runnable listener) {
+        whenResumed = listener;
     }
 
     boolean hasStopped() {
