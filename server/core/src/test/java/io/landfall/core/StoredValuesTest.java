@@ -11,6 +11,7 @@ import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToGroup;
 import io.landfall.core.model.Action;
 import io.landfall.core.model.Change;
+import io.landfall.core.model.Erasure;
 import io.landfall.core.model.KeyState;
 import io.landfall.core.model.Part;
 import io.landfall.core.model.Retention;
@@ -103,6 +104,47 @@ class StoredValuesTest {
         rig.members.clear();
         rig.reload();
         assertChangesAfter(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHoleIsNotFilledWithValuesThatHaveBeenErased(boolean erasesWhileItAsks) {
+        StoredValuesTest lagging = new StoredValuesTest();
+        Bytes key = Bytes.of("17/k");
+        for (StoredValuesTest member : List.of(this, lagging)) {
+            for (Value value : List.of(binary(20), Value.absent())) {
+                member.commit("t" + member.changes.size(), List.of(new Change.Write(key, value)));
+                member.rig.pass(1_000);
+            }
+        }
+        lose(COMMITS, 1, 2);
+        Message erase = new ToGroup.Erase(List.of(new Erasure(20, key, 2)));
+        List<Message> toApply = new ArrayList<>(List.of(erase));
+        Runnable eraseOnce = () -> {
+            if (!toApply.isEmpty()) {
+                rig.receive(toApply.removeFirst());
+                rig.pass(1_000);
+            }
+        };
+        rig.members.add(request -> {
+            eraseOnce.run();
+            return lagging.rig.answerLocally(request);
+        });
+        if (!erasesWhileItAsks) {
+            eraseOnce.run();
+        }
+        Message all = new ToCollection.ListChanges(0, 50, false);
+
+        var _ = ask(all);
+        rig.pass(1_000);
+        assertThat(rig.answers).contains(new ToGateway.Missing(1, 1, false));
+
+        lagging.rig.receive(erase);
+        lagging.rig.pass(1_000);
+        assertThat(((ToGateway.Changes) ask(all)).changes())
+                .flatMap(Change::writes)
+                .map(Change.Write::value)
+                .containsExactly(Value.absent(), Value.absent());
     }
 
     @Test

@@ -10,6 +10,8 @@ import io.landfall.api.Retention;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// The feed is pruned, but not past a reader that does all it can. All times are simulated.
 class FeedPruningTest {
@@ -78,16 +80,63 @@ class FeedPruningTest {
         }
     }
 
-    @Test
-    void knownIssueANewReaderCannotBeginAfterTheRetentionOfChangesIsShortened() {
+    @ParameterizedTest
+    @ValueSource(strings = {"20", "20 604800", "0 0 0 0 0 0 20", "3600 20"})
+    void aNewReaderCanAlwaysBeginAfterTheRetentionOfChangesIsShortened(String secondsInTurn) {
         retain("feed { seconds: 86400 } changes { seconds: 604800 }");
         write(25, () -> {});
 
-        retain("changes { seconds: 20 }");
+        for (String seconds : secondsInTurn.split(" ", -1)) {
+            retain("changes { seconds: " + seconds + " }");
+        }
 
-        assertThatThrownBy(() -> write(5, () -> readOn(100)))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("retention");
+        write(30, () -> {
+            cursor = "";
+            long transactions = 0;
+            for (int page = 0; page < 5; page++) {
+                transactions += readOn(100);
+            }
+            assertThat(transactions).isPositive();
+        });
+        assertThat(scene.call("changes { collection: 'a' after: 1 }").hasFailure())
+                .as("old changes are pruned")
+                .isEqualTo(secondsInTurn.endsWith("20"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCollectionThatKeepsItsChangesForLessWaitsForCutsAsTheFeedDoes(boolean isDropped) {
+        assertThat(scene.call("create_collection { name: 'c' }").hasCollection())
+                .isTrue();
+        if (!isDropped) {
+            retain("collections { name: 'c' changes { seconds: 1 } }");
+        }
+        cursor = scene.call("cut { follow: true }").getCut().getCursor();
+        stallCuts();
+        scene.pass(2);
+        scene.commit(part("c", put("k", 1, "")));
+        if (isDropped) {
+            assertThat(scene.call("drop_collection { name: 'c' }").hasCollection())
+                    .isTrue();
+        }
+        int groups = scene.cluster.host(0).status().getGroupsHeld();
+        scene.pass(60);
+
+        scene.setFaults("");
+        scene.pass(5);
+        long transactions = 0;
+        for (int page = 0; page < 5; page++) {
+            transactions += readOn(100);
+        }
+
+        assertThat(transactions).isEqualTo(isDropped ? 3 : 2);
+        scene.pass(45);
+        if (isDropped) {
+            assertThat(scene.cluster.host(0).status().getGroupsHeld()).isEqualTo(groups - 1);
+        } else {
+            assertThat(scene.call("changes { collection: 'c' }").getFailure().getPrunedThrough())
+                    .isEqualTo(1);
+        }
     }
 
     @Test

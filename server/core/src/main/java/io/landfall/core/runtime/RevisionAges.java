@@ -23,6 +23,9 @@ public final class RevisionAges {
     private long prunedThrough;
     private boolean changed;
 
+    /// The retention under which time last passed behind the feeds, or 0 if it never has.
+    private long lastKeptMillis;
+
     public RevisionAges(GroupRows.View saved) {
         this(saved, Bytes.of("ages"));
     }
@@ -36,6 +39,7 @@ public final class RevisionAges {
             prunedThrough = in.number();
             clockMillis = in.number();
             stamps.addAll(in.list(each -> new Stamp(each.number(), each.number())));
+            lastKeptMillis = in.hasMore() ? in.number() : 0;
         }
     }
 
@@ -65,6 +69,25 @@ public final class RevisionAges {
         prunedThrough = revision;
     }
 
+    /// As [#pass], for a collection, whose changes must outlast the feeds' entries that name them.
+    ///
+    /// After a retention is shortened, stamps still lie as far apart as the old one had them, and each group has
+    /// its own. A feed's next stamp can be a whole such gap after ours, so ours count as that much younger. None is
+    /// due at once either, since the feeds take up the new retention only at their next step.
+    public void passBehindFeeds(long millis, long keptMillis, long revision) {
+        if (keptMillis < lastKeptMillis) {
+            long gapMillis = lastKeptMillis / Retention.STEPS + Retention.stepMillis(lastKeptMillis);
+            long nowMillis = clockMillis + millis;
+            long oldestMillis = nowMillis - keptMillis + 2 * Retention.stepMillis(keptMillis);
+            for (int left = stamps.size(); left > 0; left--) {
+                Stamp stamp = stamps.removeFirst();
+                stamps.add(new Stamp(Math.clamp(stamp.millis + gapMillis, oldestMillis, nowMillis), stamp.revision));
+            }
+        }
+        lastKeptMillis = keptMillis;
+        pass(millis, keptMillis, revision);
+    }
+
     public void pass(long millis, long keptMillis, long revision) {
         changed = true;
         clockMillis += millis;
@@ -83,11 +106,13 @@ public final class RevisionAges {
             return _ -> {};
         }
         changed = false;
-        byte[] row = new Encoder()
+        Encoder row = new Encoder()
                 .number(prunedThrough)
                 .number(clockMillis)
-                .list(stamps, (stamp, out) -> out.number(stamp.millis).number(stamp.revision))
-                .toArray();
+                .list(stamps, (stamp, out) -> out.number(stamp.millis).number(stamp.revision));
+        if (lastKeptMillis > 0) {
+            row.number(lastKeptMillis);
+        }
         return rows -> rows.put(GroupRows.Table.STATE, name.array(), row);
     }
 }
