@@ -30,10 +30,10 @@ final class BackgroundWork {
     }
 
     /// A cut must be taken, and a follower must get from its cursor to that cut.
-    void requireStreamToCatchUp(String cursor, boolean mayBePruned) {
+    void requireStreamToCatchUp(String cursor, boolean mayBePruned, Duration patience) {
         Call.Builder cut = Call.newBuilder().setCut(CutRequest.newBuilder().setFollow(true));
         long number = askUntil("a cut is taken", cut, Answer::hasCut).getCut().getNumber();
-        long deadline = world.nowNanos() + Simulation.PATIENCE.toNanos();
+        long deadline = world.nowNanos() + patience.toNanos();
         var request = ClusterChangesRequest.newBuilder().setCursor(cursor).setWait(Durations.fromSeconds(1));
         while (world.nowNanos() < deadline) {
             Answer page = askUntil(
