@@ -33,6 +33,11 @@ final class WholeCheckLoad extends SideLoad {
     }
 
     @Override
+    public boolean survivesAnUpgrade() {
+        return false;
+    }
+
+    @Override
     void act() {
         String collection = pick(collections);
         int draw = random.nextInt(20);
