@@ -18,7 +18,7 @@ compares prefixes for each call. Without security a session pays two empty calls
 
 A revocation is an event in the directory, so it reaches every node's saved catalog as a new collection does. A node that
 cannot hear the directory goes on with the list that it has. Refusing everyone there would have put the directory on the
-booking's path. `token revoke` asks every node, so that the operator knows who has heard.
+booking's path. `token revoke` asks every node, so that the operator knows who has heard. Later, [a node came to honour that by itself](bugs/cut-off-node-serves-a-revoked-token.md).
 
 ## Who may do what
 
@@ -82,4 +82,4 @@ agreed with the stored data.
 
 ## Not done
 
-No revocation of one node's certificate, no reloading of keys without a restart, no quotas.
+No [revocation of one node's certificate](retired-certificates.md), no reloading of keys without a restart, no quotas.

@@ -3,6 +3,7 @@ package io.landfall.cli;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.grpc.StatusRuntimeException;
+import io.landfall.api.KeepTokenRequest;
 import io.landfall.api.NodeInfo;
 import io.landfall.api.RevokeRequest;
 import io.landfall.local.Admins;
@@ -23,13 +24,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "token", description = "Creates, lists and revokes the tokens of a secured cluster.")
+@Command(name = "token", description = "Creates, lists, revokes and keeps the tokens of a secured cluster.")
 final class TokenCommand {
     static final class Folder {
         @Option(names = "--authority", required = true, paramLabel = "A", description = "From `landfall certs`.")
@@ -170,6 +172,7 @@ final class TokenCommand {
             @Parameters(paramLabel = "ID", description = "From `token list`.") String id,
             @Mixin ClusterOption cluster) {
         RevokeRequest request = RevokeRequest.newBuilder().setTokenId(id).build();
+        AtomicBoolean isRecorded = new AtomicBoolean();
         Map<String, String> unconfirmed = new ConcurrentSkipListMap<>();
         List<NodeInfo> nodes;
         try (Admins admins = new Admins()) {
@@ -177,8 +180,12 @@ final class TokenCommand {
             Consumer<NodeInfo> ask = node -> {
                 try {
                     var _ = admins.at(node.getApi()).revoke(request);
+                    isRecorded.set(true);
                 } catch (StatusRuntimeException e) {
-                    unconfirmed.put(node.getApi(), String.valueOf(e.getStatus().getDescription()));
+                    if (!refusesByItself(admins, node, request)) {
+                        unconfirmed.put(
+                                node.getApi(), String.valueOf(e.getStatus().getDescription()));
+                    }
                 }
             };
             nodes = health.nodes().stream().filter(node -> !node.getRetired()).toList();
@@ -198,7 +205,38 @@ final class TokenCommand {
             throw new ClusterException("the token is revoked, but these nodes did not confirm it, and may accept it"
                     + " until they hear from the directory: " + unconfirmed);
         }
-        System.out.println("All " + nodes.size() + " nodes refuse token " + id + ".");
+        System.out.println("All " + nodes.size() + " nodes refuse token " + id + "."
+                + (isRecorded.get() ? "" : " The directory did not answer, and they will tell it once it does."));
+    }
+
+    /// For a node that may be cut off from the directory.
+    private static boolean refusesByItself(Admins admins, NodeInfo node, RevokeRequest request) {
+        try {
+            var _ = admins.at(node.getApi())
+                    .revoke(request.toBuilder().setWithoutDirectory(true).build());
+            return true;
+        } catch (StatusRuntimeException _) {
+            return false;
+        }
+    }
+
+    @Command(
+            description = {
+                "Accepts tokens that were made before the cluster's restore or import.",
+                "Name only those that you know were not revoked after the backup's end. Harmless to repeat."
+            })
+    void keep(
+            @Parameters(arity = "1..*", paramLabel = "ID", description = "From `token list`.") List<String> ids,
+            @Mixin ClusterOption cluster) {
+        try (Admins admins = new Admins()) {
+            Health health = Health.ask(admins, cluster.addresses());
+            for (String id : ids) {
+                KeepTokenRequest request =
+                        KeepTokenRequest.newBuilder().setTokenId(id).build();
+                var _ = admins.at(health.takingOrders()).keepToken(request);
+                System.out.println("Token " + id + " is kept.");
+            }
+        }
     }
 
     private static void forAllAtOnce(List<NodeInfo> nodes, Consumer<NodeInfo> action) {

@@ -36,6 +36,17 @@ class RevokeTest {
     }
 
     @Test
+    void aNodeWithoutTheDirectoryConfirmsByItself() throws IOException {
+        FakeNode alone = start(status("ours", 0));
+        alone.lacksDirectory = true;
+        FakeNode seed = start(status("ours", 0).addNodes(NodeInfo.newBuilder().setApi(alone.address())));
+        ClusterOption cluster = new ClusterOption();
+        cluster.seeds = List.of(seed.address());
+        new TokenCommand().revoke("token", cluster);
+        assertThat(alone.revoked).containsExactly("token");
+    }
+
+    @Test
     void aRetiredNodeThatIsDownIsNoFailure() throws IOException {
         revokeBeside("127.0.0.1:1");
     }

@@ -62,6 +62,7 @@ class LateAddTest {
                 () -> host.nodeService()
                         .backup(
                                 Requester.NODE,
+                                "",
                                 BackupRequest.newBuilder().setTakeCut(true).build(),
                                 10_000));
         var _ = Backup.run(access, folder, false, BackupSimulationTest.SILENT, _ -> false);

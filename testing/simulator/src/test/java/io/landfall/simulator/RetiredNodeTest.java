@@ -56,7 +56,7 @@ class RetiredNodeTest {
                 retired.retain(Retention.newBuilder()
                         .setChanges(Durations.fromSeconds(1))
                         .build()),
-                retired.revoke("token"),
+                retired.revoke("token", "", true),
                 retired.join(
                         JoinRequest.newBuilder().setNode(cluster.newAddresses()).build()),
                 retired.replace(ReplaceRequest.newBuilder()
@@ -84,10 +84,10 @@ class RetiredNodeTest {
 
         // Its own poll could come just in time for one of them.
         for (String token : List.of("first", "second")) {
-            CompletableFuture<Void> recorded = cluster.host(0).nodeService().revoke(token);
+            CompletableFuture<Void> recorded = cluster.host(0).nodeService().revoke(token, "", true);
             world.runFor(Duration.ofSeconds(1));
             assertThat(recorded).isCompleted();
-            CompletableFuture<Void> confirmed = retired.revoke(token);
+            CompletableFuture<Void> confirmed = retired.revoke(token, "", true);
             world.runFor(Duration.ofSeconds(1));
             assertThat(confirmed).isCompleted();
             assertThat(retired.isRevoked(token)).isTrue();

@@ -52,7 +52,7 @@ final class SimulatedAccess implements ClusterAccess {
     @Override
     public BackupResponse step(BackupRequest.Builder request) {
         beforeStep.accept(request);
-        return afterStep.apply(ask(node -> node.backup(Requester.NODE, request.build(), DEADLINE_MILLIS)));
+        return afterStep.apply(ask(node -> node.backup(Requester.NODE, "restorer", request.build(), DEADLINE_MILLIS)));
     }
 
     @Override
@@ -83,7 +83,7 @@ final class SimulatedAccess implements ClusterAccess {
 
     @Override
     public void revoke(String tokenId) {
-        var _ = ask(node -> node.revoke(tokenId));
+        var _ = ask(node -> node.revoke(tokenId, "", true));
     }
 
     void preferZones(List<String> zones) {

@@ -5,12 +5,13 @@ import io.landfall.api.FormRequest;
 import io.landfall.api.NodeStatus;
 import io.landfall.replication.net.LinkPace;
 import io.landfall.server.NodeService;
+import io.landfall.server.common.TokenStanding;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /// The process behind the API, which may not belong to a cluster yet. Nothing blocks, and any method may throw or
 /// fail with an [ApiException].
-public interface Backend {
+public interface Backend extends TokenStanding {
     /// Refused while the node is empty.
     NodeService nodeService();
 
@@ -26,12 +27,7 @@ public interface Backend {
         return Optional.empty();
     }
 
-    boolean isRevoked(String tokenId);
-
-    /// As [NodeService#knowsItsRevocations]. True of an empty node, which has nothing to keep from a token.
-    boolean knowsItsRevocations();
-
-    /// As [NodeService#agreedMillis].
+    @Override
     default long agreedMillis() {
         return System.currentTimeMillis();
     }

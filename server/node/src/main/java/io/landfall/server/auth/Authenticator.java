@@ -8,9 +8,7 @@ import io.grpc.Status;
 import io.landfall.security.Grant;
 import io.landfall.security.TokenVerifier;
 import io.landfall.server.common.ApiException;
-import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
-import java.util.function.Predicate;
+import io.landfall.server.common.TokenStanding;
 import org.jspecify.annotations.Nullable;
 
 /// Finds out who sent a request. No message or log ever repeats what was presented.
@@ -18,24 +16,16 @@ public final class Authenticator {
     private static final int MOST_REMEMBERED = 10_000;
 
     private final @Nullable TokenVerifier verifier;
-    private final Predicate<String> isRevoked;
-    private final BooleanSupplier knowsItsRevocations;
-    private final LongSupplier agreedMillis;
+    private final TokenStanding standing;
     /// A signature takes about a millisecond to check. Only genuine tokens get in, so a stranger cannot fill this.
     /// Nor can the holder of one, since a token has at most two texts that pass.
     private final Cache<String, Caller> verified =
             CacheBuilder.newBuilder().maximumSize(MOST_REMEMBERED).build();
 
     /// @param verifier null to let anyone do anything
-    public Authenticator(
-            @Nullable TokenVerifier verifier,
-            Predicate<String> isRevoked,
-            BooleanSupplier knowsItsRevocations,
-            LongSupplier agreedMillis) {
+    public Authenticator(@Nullable TokenVerifier verifier, TokenStanding standing) {
         this.verifier = verifier;
-        this.isRevoked = isRevoked;
-        this.knowsItsRevocations = knowsItsRevocations;
-        this.agreedMillis = agreedMillis;
+        this.standing = standing;
     }
 
     /// Throws an [ApiException] unless the caller's token is good at this moment.
@@ -49,7 +39,7 @@ public final class Authenticator {
             TokenVerifier.Signed signed = verifier.signed(secret)
                     .orElseThrow(
                             () -> unauthenticated("the token is not one of this cluster's: get one from its operator"));
-            caller = new Permissions(signed, isRevoked, knowsItsRevocations, agreedMillis);
+            caller = new Permissions(signed, standing);
             verified.put(secret, caller);
         }
         caller.requireCurrent();

@@ -89,6 +89,38 @@ class PermissionsTest {
     }
 
     @Test
+    void aNodeWithAnOldListOfRevocationsShowsNoLocalCopyAndStillTakesBookings() throws Exception {
+        String admin = secured.bearer("", "admin");
+        secured.node.knowsRecentRevocations = false;
+        try {
+            assertThat(post("/v1/collections/orders-1/scan", admin, "{'local': true}"))
+                    .isEqualTo(Status.Code.UNAVAILABLE);
+            assertThat(get("/v1/collections/orders-1/changes?local=true", admin).code())
+                    .isEqualTo(Status.Code.UNAVAILABLE);
+            assertThat(secured.node.calls).isEmpty();
+            assertThat(post("/v1/collections/orders-1/scan", admin, "{}")).isEqualTo(OK);
+            assertThat(submit("a", admin)).isEqualTo(OK);
+        } finally {
+            secured.node.knowsRecentRevocations = true;
+        }
+    }
+
+    @Test
+    void aTokenFromBeforeARestoreIsToldHowToGoOn() throws Exception {
+        String older = secured.bearer("", "admin");
+        secured.node.restoredMillis = System.currentTimeMillis() + 1;
+        try {
+            SecuredNode.Reply reply = get("/v1/transactions/a", older);
+            assertThat(reply.code()).isEqualTo(Status.Code.UNAUTHENTICATED);
+            assertThat(reply.body()).contains("landfall token keep");
+            secured.node.restoredMillis -= SecuredNode.DAY.toMillis();
+            assertThat(get("/v1/transactions/a", older).code()).isEqualTo(OK);
+        } finally {
+            secured.node.restoredMillis = 0;
+        }
+    }
+
+    @Test
     void anExpiryMayAddOnlyWhereItsTokenMayWrite() throws Exception {
         String writer = secured.bearer("", "write:orders-");
         String put =
@@ -326,7 +358,7 @@ class PermissionsTest {
         secured.node.script = call -> {
             boolean later = call.getChanges().hasWait();
             if (later) {
-                secured.node.revoke(reader.token().id()).join();
+                secured.node.revoke(reader.token().id(), "", true).join();
             }
             Answer.Builder page = Answer.newBuilder();
             page.getChangesBuilder().addChangesBuilder().setTransaction(later ? "later" : "earlier");
