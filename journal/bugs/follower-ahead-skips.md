@@ -26,7 +26,9 @@ cursor. A check in each client would have left out HTTP and gRPC.
 
 **Cost.** A cursor is 5 or 6 characters longer. The hostile client used a revision of 2^60 to make its long polls wait, and now polls an idle collection.
 
-## Still open: a cluster that started empty
+## A cluster that started empty
+
+This stayed open until [every position named its cluster](revision-of-another-cluster.md#the-fix).
 
 A restore leaps by a random 2^40 to 2^41 revisions, so it refuses the old cluster's. But two clusters that both started empty get the very same request, and either cure breaks programs that follow the manual:
 

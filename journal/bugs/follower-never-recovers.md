@@ -19,3 +19,5 @@ Such a position moves with the pages that are read from it, so its follower can 
 **What is left.** An old position that is the very same number as a noted one is taken for it. The two calls are alike, so only the cluster's ID can tell them apart.
 
 **Test.** "A refused follower goes on", in `ReplacedClusterTest`, `scripted.test.ts` and `test_replaced_cluster.py`. The last also shows what is left, as an expected failure.
+
+**Since then,** [every position names its cluster](revision-of-another-cluster.md#the-fix), and these guesses and their tests are deleted.

@@ -1,4 +1,4 @@
-# Still open: a follower of a replaced cluster can skip changes
+# A follower of a replaced cluster skipped changes
 
 **Found by** the developer who mended [followers that were ahead](follower-ahead-skips.md).
 
@@ -20,4 +20,34 @@ It worked. Each of two clusters refused the other's follower, a check that was r
 **Why it was not taken.** It broke the project's own programs that follow the manual: the Java checker, the audit, the followers of the simulator and of the torture test, the four drivers of `tools/features`, and 18 test classes.
 They count changes, expect the first to be 1, or check an unused collection against 0. Applications will have done the same. It would also make each stored revision 8 bytes, and leave clusters that were formed earlier, and one new pair in four million, as they are.
 
-**Test.** `WrongAnswerIssuesTest` and `test_replaced_cluster.py` are expected to fail.
+## The fix
+
+The first cure, since a loud break is better than a silent gap. A node refuses a revision above 0 that names no cluster, in one place (`ChangePositions`) that every interface passes.
+A revision and an ID are two values, and it had been too easy to save only one. So each change, each page and a scan's first page now has one `cursor`, as the other two streams do.
+The clients' guesses (`ChangeSource`, in three languages) are deleted, and with them [the number that two clusters share](follower-never-recovers.md).
+
+| Choice | Why |
+| --- | --- |
+| The cursor is readable: `orders:41@shop.5be1` | A saved revision converts by joining three strings, with no call |
+| The clients take it apart, and send `after` and `cluster` | An opaque cursor would have been written once, in the node. But a node that is not yet upgraded refuses an unknown field, and its pages have no cursor, so followers would stop during a rolling upgrade |
+| It names the collection | Another collection's revision skips changes in the same way |
+| The ID's `#` becomes a dot | Pasted into a URL, it would cut the cursor short |
+| No cursor on each change if the request has `cluster` | It would add about 35 bytes to each change, and the clients can make it |
+| Only a scan's first page has one | A copy that followed from a later page would miss changes to the earlier ones |
+| The refusal is `INVALID_ARGUMENT` | Programs take `OUT_OF_RANGE` for "pruned", and would scan again at every start without anybody noticing |
+| `changes(c, 0)` still works, and so does a revision with its cluster's ID | Neither can skip anything |
+
+The other positions:
+
+| Position | Finding |
+| --- | --- |
+| A cursor of the cluster's stream | Named its cluster already |
+| A cursor of partials | Its first form named no cluster, and was still read. It is now refused |
+| `Last-Event-ID` | Was a bare revision, which a browser sends by itself to whatever answers. It is now the cursor |
+| A node's own copy (`local`) | Gets no exception |
+| A dropped collection's namesake | Starts above the old revisions, so an old cursor is `OUT_OF_RANGE` |
+| A restored cluster | Has a new ID |
+
+**What is left.** A copy of all of a cluster's folders has the same ID. If both go on, nothing in a cursor tells them apart. And a node of an earlier version still serves a bare revision.
+
+**Test.** `ChangeCursorsTest`, `StreamsTest.aRevisionWithoutItsCluster…`, `ConformanceTest.aFollowerResumes…`, and each client's test of a replaced cluster.

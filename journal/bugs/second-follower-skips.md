@@ -12,3 +12,5 @@ Remembering which revisions came from which cluster was considered. Two clusters
 **Cost.** At first there was no exception, which [broke the manual's recovery](follower-never-recovers.md).
 
 **Test.** `ReplacedClusterTest`, `scripted.test.ts` and `test_replaced_cluster.py`. All failed before.
+
+**Since then,** [every position names its cluster](revision-of-another-cluster.md#the-fix), and these guesses and their tests are deleted.

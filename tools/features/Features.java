@@ -29,6 +29,7 @@ final class Features {
     private final String operation;
     private final int keys;
     private final String value;
+    private final String clusterId;
     private final Iterator<Change> stream;
 
     private Features(Landfall landfall, String operation, int keys, int size) {
@@ -38,8 +39,8 @@ final class Features {
         byte[] random = new byte[size / 2];
         ThreadLocalRandom.current().nextBytes(random);
         value = HexFormat.of().formatHex(random);
-        stream = landfall.followChanges("a", landfall.read("a", List.of()).getRevision())
-                .iterator();
+        stream = landfall.followChanges("a", landfall.currentCursor("a")).iterator();
+        clusterId = landfall.clusterId();
     }
 
     public static void main(String[] args) throws IOException, InterruptedException {
@@ -113,7 +114,7 @@ final class Features {
             case "scan" -> areWhole(landfall.scan("rows", prefix).toList());
             case "reverse" -> areWhole(landfall.scanReverse("rows", prefix).toList());
             case "changes" ->
-                landfall.changes("rows", (ROWS - keys) / 10).mapToInt(Change::getWritesCount).sum() == keys;
+                landfall.changes("rows", (ROWS - keys) / 10, clusterId).mapToInt(Change::getWritesCount).sum() == keys;
             case "follow" ->
                 commits(id, (draft, _) -> draft.put("a", id, value))
                         && stream.next().getTransaction().equals(id);

@@ -138,6 +138,8 @@ def short(number: float) -> str:
 
 def time_command(case: Case, cluster: str, folder: Path) -> str:
     """The median of three whole runs, in ms."""
+    first = [LANDFALL, "changes", "rows", "--limit", "1", "--json", "--cluster", cluster]
+    cursor = json.loads(subprocess.check_output(first))["cursor"] if case.operation == "changes" else ""
 
     def arguments() -> list[str]:
         name = text(8)
@@ -156,7 +158,7 @@ def time_command(case: Case, cluster: str, folder: Path) -> str:
             "lookup": ["outcome", "rows-7"],
             "scan": scan,
             "reverse": [*scan, "--reverse"],
-            "changes": ["changes", "rows", "--after", str((ROWS - case.keys) // 10)],
+            "changes": ["changes", "rows", "--cursor", re.sub(":[0-9]+@", f":{(ROWS - case.keys) // 10}@", cursor)],
             "snapshot": ["snapshot", "rows:k00000" if case.keys == 1 else "rows:k00"],
         }.get(case.operation, [])
 

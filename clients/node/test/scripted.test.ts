@@ -30,16 +30,14 @@ async function clientOf(t: TestContext, script: (request: Call["request"]) => Js
 
 /** Each cluster has five revisions, and gives one to a page. A scan puts a new one in the old one's place. */
 function replaceable(t: TestContext, { hasDirectory = true } = {}): Promise<Landfall> {
-  let cluster = "old";
+  let cluster = "old#1";
   return clientOf(t, (request): JsonObject => {
     switch (request.case) {
       case "scan": {
         const scan = { revision: 3, cluster: request.value.cluster === undefined ? "" : cluster };
-        cluster = "new";
+        cluster = "new#2";
         return { scan };
       }
-      case "read":
-        return { read: { revision: 3 } };
       case "cut":
         if ((request.value.cluster || cluster) !== cluster) {
           return { failure: { code: status.OUT_OF_RANGE } };
@@ -59,34 +57,23 @@ function replaceable(t: TestContext, { hasDirectory = true } = {}): Promise<Land
 
 const refused = (call: Promise<unknown>) => assert.rejects(call, { code: status.OUT_OF_RANGE });
 
-test("a bare revision of another cluster is refused however often it is given, and whatever else is read", async (t) => {
+test("an old cursor is refused, though another follower begins anew at the same revision", async (t) => {
   const landfall = await replaceable(t);
-  await landfall.changes("c", 2n).next();
+  const [begun, fromTheStart] = [landfall.changes("c", "c:2@old.1"), landfall.followChanges("c")];
+  const saved = (await begun.next()).value.cursor;
+  await fromTheStart.next();
   await landfall.scan("c").next();
-  await refused(landfall.followChanges("c", 2n).next());
-  await refused(landfall.followChanges("c", 2n).next());
-  assert.equal((await landfall.changes("c").next()).value.revision, 1n);
-  await refused(landfall.followChanges("c", 2n).next());
-  assert.equal((await landfall.changes("c", 2n, "new").next()).value.revision, 3n);
-});
-
-test("a refused follower goes on from a new revision, and no other does", async (t) => {
-  const landfall = await replaceable(t);
-  await landfall.changes("c", 2n).next();
-  await landfall.scan("c").next();
-  await landfall.read("c", []);
-  await refused(landfall.followChanges("c", 3n).next());
-  const { revision } = await landfall.read("c", []);
-  await refused(landfall.followChanges("c", 2n).next());
-  assert.equal((await landfall.followChanges("c", revision).next()).value.revision, 4n);
-  assert.equal((await landfall.followChanges("c", 4n).next()).value.revision, 5n);
-  await Promise.all([2n, 3n, 4n].map((stale) => refused(landfall.followChanges("c", stale).next())));
+  const anew = await landfall.currentCursor("c");
+  assert.deepEqual([saved, anew], ["c:3@old.1", "c:3@new.2"]);
+  assert.equal((await landfall.followChanges("c", anew).next()).value.cursor, "c:4@new.2");
+  await Promise.all([landfall.followChanges("c", saved), begun, fromTheStart].map((old) => refused(old.next())));
+  assert.equal((await landfall.changes("c", 2n, "new#2").next()).value.revision, 3n);
 });
 
 test("a snapshot is of one cluster, and needs no directory", async (t) => {
   const landfall = await replaceable(t, { hasDirectory: false });
   await refused(landfall.snapshot([{ collection: "c" }]));
-  assert.equal((await landfall.snapshot([{ collection: "c" }], { follow: true })).cursor, "new");
+  assert.equal((await landfall.snapshot([{ collection: "c" }], { follow: true })).cursor, "new#2");
 });
 
 test("a read that is not awaited is an error, though it needs no answer", async (t) => {

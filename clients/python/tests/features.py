@@ -1,6 +1,7 @@
 """This client's driver for `tools/features/run.py`, which says what it reads and answers."""
 
 import asyncio
+import functools
 import itertools
 import random
 import secrets
@@ -12,6 +13,11 @@ from landfall import AsyncLandfall, Draft, Range
 
 ROWS = 20_000
 ROW_KEYS = [f"k{row:05}" for row in range(ROWS)]
+
+
+@functools.cache
+def cluster_id(landfall: AsyncLandfall) -> asyncio.Task[str]:
+    return asyncio.create_task(landfall.cluster_id())
 
 
 async def is_right(landfall, stream, operation, keys, value, name):
@@ -42,7 +48,8 @@ async def is_right(landfall, stream, operation, keys, value, name):
             entries = landfall.scan("rows", prefix=prefix, reverse=operation == "reverse")
             return are_whole([entry async for entry in entries])
         case "changes":
-            return sum([len(change.writes) async for change in landfall.changes("rows", (ROWS - keys) // 10)]) == keys
+            changes = landfall.changes("rows", (ROWS - keys) // 10, cluster_id=await cluster_id(landfall))
+            return sum([len(change.writes) async for change in changes]) == keys
 
     draft = Draft()
     step = {
@@ -63,7 +70,7 @@ async def is_right(landfall, stream, operation, keys, value, name):
 
 async def repeat(landfall, operation, keys, size, callers, millis, prefix):
     value = secrets.token_hex(size // 2)
-    stream = landfall.follow_changes("a", (await landfall.read("a", [])).revision)
+    stream = landfall.follow_changes("a", await landfall.current_cursor("a"))
     numbers = itertools.count()
     waits = []
     start = monotonic()

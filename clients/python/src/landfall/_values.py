@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 from datetime import datetime, timezone
-from typing import NamedTuple, TypeAlias
+from typing import NamedTuple, TypeAlias, cast
 
 from landfall.v1 import landfall_pb2 as pb
 
@@ -66,13 +66,22 @@ class Change(NamedTuple):
     """What each key became. An add shows the sum, and a delete None."""
 
     @property
+    def cursor(self) -> str:
+        """Resumes after this change. Save it once the change has been dealt with. It is no part of the tuple."""
+        return cast("_GivenChange", self)._cursor
+
+    @property
     def expiries(self) -> dict[str, KeyExpiry]:
         """Of those keys that were put with a ttl. As with `Entry.expiry`, it is no part of the tuple."""
         return getattr(self, "_expiries", {})
 
 
-class _ExpiringChange(Change):
+class _GivenChange(Change):
+    _cursor: str
     _expiries: dict[str, KeyExpiry]
+
+    def __repr__(self) -> str:
+        return repr(Change(*self))
 
 
 def value_of(message: pb.Entry | pb.Write | pb.Put) -> Value | None:
@@ -98,14 +107,11 @@ def expiry_of(expiry: pb.KeyExpiry) -> KeyExpiry:
     return KeyExpiry(expiry.ttl.ToMilliseconds() / 1000, deadline, adds, expiry.withheld_adds)
 
 
-def change_of(change: pb.Change) -> Change:
-    plain = Change(change.revision, change.transaction, {write.key: value_of(write) for write in change.writes})
-    expiries = {write.key: expiry_of(write.expiry) for write in change.writes if write.HasField("expiry")}
-    if not expiries:
-        return plain
-    expiring = _ExpiringChange(*plain)
-    expiring._expiries = expiries
-    return expiring
+def change_of(change: pb.Change, cursor: str) -> Change:
+    given = _GivenChange(change.revision, change.transaction, {write.key: value_of(write) for write in change.writes})
+    given._cursor = cursor
+    given._expiries = {write.key: expiry_of(write.expiry) for write in change.writes if write.HasField("expiry")}
+    return given
 
 
 def require_text(what: str, text: object) -> str:

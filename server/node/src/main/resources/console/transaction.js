@@ -93,7 +93,9 @@ async function evidenceFor(part, landed) {
   const key = `${part.collection}@${part.revision}`;
   const soon = answer => Promise.race([answer.catch(() => null), new Promise(resolve => setTimeout(resolve, 1000))]);
   if (part.revision && !landed.has(key)) {
-    await soon(call(`${path}/changes?after=${BigInt(part.revision) - 1n}&limit=1&detail=true`)
+    const query = `after=${BigInt(part.revision) - 1n}&limit=1&detail=true`;
+    await soon(call(`${path}/scan`, {end: '\0', cluster: ''})
+      .then(({cluster}) => call(`${path}/changes?${query}&cluster=${encodeURIComponent(cluster)}`))
       .then(page => landed.set(key, page.changes?.find(change => change.revision === part.revision))));
   }
   const now = part.key && !part.inRange && await soon(call(`${path}/read`, {keys: [part.key]}));

@@ -2,6 +2,7 @@ package io.landfall.cli;
 
 import com.google.protobuf.util.Timestamps;
 import io.landfall.api.Attempt;
+import io.landfall.api.ChangeCursor;
 import io.landfall.api.ChangesRequest;
 import io.landfall.api.Fate.State;
 import io.landfall.api.PartOutcome;
@@ -60,6 +61,9 @@ abstract class OutcomeReport {
                     .setFollowing(true)
                     .setDetail(true);
             try {
+                request.setCluster(
+                        ChangeCursor.parse(landfall.currentCursor(part.getCollection()), part.getCollection())
+                                .cluster());
                 for (Write write :
                         landfall.changes(request.build()).getChanges(0).getWritesList()) {
                     System.out.println(Words.printable("Landed in " + part.getCollection() + ": " + write.getKey()

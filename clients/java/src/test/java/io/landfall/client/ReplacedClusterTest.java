@@ -8,7 +8,6 @@ import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.Change;
 import io.landfall.api.ChangesRequest;
-import io.landfall.api.ScanRequest;
 import io.landfall.api.SnapshotScan;
 import java.util.Iterator;
 import java.util.List;
@@ -19,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 /** Another cluster comes to answer at the client's address. Each has five revisions, and gives one to a page. */
 class ReplacedClusterTest {
-    private volatile String cluster = "old";
+    private volatile String cluster = "old#1";
     private final AtomicInteger listings = new AtomicInteger();
     private final ScriptedNode node = new ScriptedNode(this::answer);
     private final Landfall landfall = Landfall.connect(node.address());
@@ -31,40 +30,27 @@ class ReplacedClusterTest {
     }
 
     @Test
-    void aBareRevisionIsRefusedHoweverOftenItIsGivenAndWhateverElseIsRead() {
-        Iterator<Change> open = landfall.changes("c", 2).iterator();
-        open.next();
-        cluster = "new";
+    void anOldCursorIsRefusedThoughAnotherFollowerBeginsAnewAtTheSameRevision() {
+        Iterator<Change> open = landfall.changes("c", "c:2@old.1").iterator();
+        String saved = open.next().getCursor();
+        cluster = "new#2";
 
-        for (int i = 0; i < 2; i++) {
-            assertRefused(() -> landfall.followChanges("c", 2));
-        }
-        assertThat(landfall.changes("c", 0)).hasSize(5);
-        assertRefused(() -> landfall.followChanges("c", 2));
+        String anew = landfall.currentCursor("c");
+        assertThat(List.of(saved, anew)).containsExactly("c:3@old.1", "c:3@new.2");
+        assertThat(landfall.changes("c", anew)).map(Change::getCursor).containsExactly("c:4@new.2", "c:5@new.2");
+        assertRefused(() -> landfall.followChanges("c", saved));
         assertRefused(() -> open.forEachRemaining(change -> {}));
-        assertThat(landfall.changes("c", 2, "new")).hasSize(3);
+        assertThat(landfall.changes("c", 2, "new#2")).hasSize(3);
     }
 
     @Test
-    void aRefusedFollowerGoesOnFromItsScanAndNoOtherDoes() {
-        ScanRequest scan = ScanRequest.newBuilder().setCollection("c").build();
-        assertThat(landfall.changes("c", 2)).hasSize(3);
-        landfall.scan(scan);
-        assertRefused(() -> landfall.followChanges("c", 3));
+    void aStreamFromTheStartStaysWithItsFirstCluster() {
+        Iterator<Change> open = landfall.followChanges("c", "").iterator();
+        open.next();
+        cluster = "new#2";
 
-        long scanned = landfall.scan(scan).getRevision();
-        assertRefused(() -> landfall.followChanges("c", 2));
-        assertThat(landfall.changes("c", scanned)).hasSize(2);
-        assertThat(landfall.followChanges("c", 5).findFirst().map(Change::getRevision))
-                .contains(6L);
-        for (long stale : List.of(2L, 3L, 4L)) {
-            assertRefused(() -> landfall.followChanges("c", stale));
-        }
-
-        cluster = "third";
-        assertRefused(() -> landfall.followChanges("c", 6));
-        assertThat(landfall.changes("c", landfall.read("c", List.of()).getRevision()))
-                .hasSize(2);
+        assertRefused(() ->
+                open.forEachRemaining(change -> assertThat(change.getCursor()).endsWith("old.1")));
     }
 
     @Test
@@ -74,7 +60,7 @@ class ReplacedClusterTest {
 
         assertRefused(() -> landfall.snapshotToFollow(all).close());
         try (Snapshot again = landfall.snapshotToFollow(all)) {
-            assertThat(again.cursor()).isEqualTo("new");
+            assertThat(again.cursor()).isEqualTo("new#2");
         }
         assertThat(listings).as("calls that need the directory").hasValue(0);
     }
@@ -96,9 +82,7 @@ class ReplacedClusterTest {
             answer.getCollectionsBuilder().setCluster(cluster);
         } else if (call.hasScan()) {
             answer.getScanBuilder().setRevision(3).setCluster(call.getScan().hasCluster() ? cluster : "");
-            cluster = "new";
-        } else if (call.hasRead()) {
-            answer.getReadBuilder().setRevision(3);
+            cluster = "new#2";
         } else if (call.hasCut()) {
             answer.getCutBuilder()
                     .setCursor(cluster)

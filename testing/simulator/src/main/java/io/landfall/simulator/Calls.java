@@ -2,6 +2,7 @@ package io.landfall.simulator;
 
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
+import io.landfall.api.ChangesRequest;
 import io.landfall.checker.Operation;
 import io.landfall.simulator.world.SimulatedProcess;
 import io.landfall.simulator.world.World;
@@ -41,7 +42,18 @@ final class Calls {
             call.setDeadlineMillis(world.pick(List.of(100, 500, 2000, 4000)));
         }
         open++;
-        new Exchange(host, call.setTag(++tags).build(), done).start();
+        new Exchange(host, withCluster(call.setTag(++tags).build(), host), done).start();
+    }
+
+    /// A simulated client knows one cluster only, so its revisions are that one's, unless it says otherwise.
+    private static Call withCluster(Call call, Host host) {
+        ChangesRequest changes = call.getChanges();
+        if (!call.hasChanges() || changes.hasCluster() || !changes.getCursor().isEmpty() || !host.isUp()) {
+            return call;
+        }
+        return call.toBuilder()
+                .setChanges(changes.toBuilder().setCluster(host.clusterId()))
+                .build();
     }
 
     /// Leaves the transactions of other collections out of the cluster's stream, since the history lacks their calls.

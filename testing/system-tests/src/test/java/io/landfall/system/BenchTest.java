@@ -230,7 +230,7 @@ class BenchTest {
         Runnable prune = () -> {
             long last = cluster.client().read("one-key", List.of("stock")).getRevision();
             http.post("/v1/admin/retention", "{\"changes\": \"1s\"}").ok();
-            String changes = "/v1/collections/one-key/changes?after=" + (last - 1);
+            String changes = http.changesAfter("one-key") + (last - 1);
             Await.until("the changes are pruned", () -> http.get(changes).code() == 400);
             http.post("/v1/admin/retention", "{\"changes\": \"0s\"}").ok();
         };
@@ -247,7 +247,7 @@ class BenchTest {
         Http http = cluster.http(0);
         Runnable awaitPruning = () -> {
             long last = cluster.client().read("one-key", List.of("stock")).getRevision();
-            String changes = "/v1/collections/one-key/changes?after=" + (last - 1);
+            String changes = http.changesAfter("one-key") + (last - 1);
             Await.until("the changes are pruned", () -> http.get(changes).code() == 400);
         };
         http.post("/v1/admin/retention", "{\"changes\": \"15s\"}").ok();

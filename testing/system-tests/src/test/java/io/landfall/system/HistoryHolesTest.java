@@ -64,8 +64,8 @@ class HistoryHolesTest {
     }
 
     private static void assertHealed(LocalCluster nodes, String name, int sound) {
-        String path = "/v1/collections/" + name + "/changes?local=true&detail=true&after=";
         Http source = new Http(nodes.node(sound).api());
+        String path = source.changesAfter(name).replace("?", "?local=true&detail=true&");
         long revision = source.post("/v1/collections/" + name + "/scan", "{}")
                 .ok()
                 .path("revision")
@@ -99,26 +99,26 @@ class HistoryHolesTest {
         long first = hole.get(0).asLong();
         long last = hole.get(hole.size() - 1).asLong();
         String which = "revisions " + first + " to " + last;
+        Http http = new Http(nodes.node(0).api());
+        String cursor = name + ":" + (first - 1) + "@" + http.clusterId();
         assertThat(landfall(
                                 "changes",
                                 name,
-                                "--after",
-                                first - 1,
+                                "--cursor",
+                                cursor,
                                 "--cluster",
                                 nodes.node(0).api())
                         .error())
                 .contains(which);
         try (Landfall landfall = Landfall.connect(nodes.addresses()).withDeadline(Await.LIMIT)) {
             assertThatThrownBy(() ->
-                            landfall.followChanges(name, first - 1).iterator().next())
+                            landfall.followChanges(name, cursor).iterator().next())
                     .hasMessageContaining(which)
                     .isInstanceOfSatisfying(
                             LandfallException.class, e -> assertThat(e.code()).isEqualTo(Status.Code.DATA_LOSS));
             assertThat(landfall.read(name, "k0").getInt()).isGreaterThanOrEqualTo(last);
             var _ = landfall.transact(name + "-later", tx -> tx.put(name, "long/" + last, "later"));
-            assertThat(new Http(nodes.node(0).api())
-                            .get("/v1/collections/" + name + "/changes?detail=true&after=" + last)
-                            .body())
+            assertThat(http.get(http.changesAfter(name) + last + "&detail=true").body())
                     .contains(name + "-later");
         }
     }

@@ -1,5 +1,6 @@
 package io.landfall.system;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -62,6 +64,16 @@ record Http(String address) {
 
     Reply submit(String transaction) {
         return post("/v1/transactions", transaction);
+    }
+
+    String clusterId() {
+        return get("/v1/collections").ok().path("cluster").asText();
+    }
+
+    /// The path of a collection's changes in this cluster, which lacks only the revision.
+    String changesAfter(String collection) {
+        return "/v1/collections/" + collection + "/changes?cluster=" + URLEncoder.encode(clusterId(), UTF_8)
+                + "&after=";
     }
 
     JsonNode read(String collection, String key) {

@@ -283,7 +283,7 @@ class OutcomesTest {
         assertThat(changes.get(2).getWrites(0).getDeleted()).isTrue();
         assertThat(landfall.changes(ChangesRequest.newBuilder()
                                 .setCollection(capacity)
-                                .setAfter(1)
+                                .setCursor(changes.getFirst().getCursor())
                                 .setLimit(1)
                                 .build())
                         .getChangesList())

@@ -33,7 +33,7 @@ class RetentionTest {
                         .at("/retention/outcomes")
                         .asText())
                 .isEqualTo("1s");
-        String changes = "/v1/collections/" + collection + "/changes?after=";
+        String changes = http.changesAfter(collection);
         Await.until(
                 "both are pruned",
                 () -> http.get("/v1/transactions/" + timed).code() == 400
@@ -54,7 +54,8 @@ class RetentionTest {
                         .path("prunedThrough")
                         .asText())
                 .isEqualTo("2");
-        assertThat(cluster.client().changes(collection, 2)).isEmpty();
+        assertThat(cluster.client().changes(collection, 2, cluster.client().clusterId()))
+                .isEmpty();
     }
 
     @Test

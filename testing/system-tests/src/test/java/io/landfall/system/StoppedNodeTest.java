@@ -231,7 +231,8 @@ class StoppedNodeTest {
 
         assertThat(shown.out()).contains(first, "kept", orders + "-mid");
         assertThat(landfall("changes", orders, "--json", "--cluster", cluster.addresses())
-                        .out())
+                        .out()
+                        .replaceAll(",\"cursor\":\"[^\"]*\"", ""))
                 .startsWith(shown.out());
         assertThat(shown.err()).contains("later log entries");
         assertThat(landfall("set-aside", data.resolve("set-aside/group-1.1.rows"))

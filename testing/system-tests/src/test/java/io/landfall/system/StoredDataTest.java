@@ -80,6 +80,7 @@ class StoredDataTest {
 
     private final LocalCluster nodes = cluster.nodes();
     private final Landfall client = cluster.client().withDeadline(Duration.ofSeconds(10));
+    private final String clusterId = cluster.client().clusterId();
     private final List<String> collections = cluster.newCollections("odd", 3);
     private final Map<String, Transaction> sent = new ConcurrentHashMap<>();
     private final Map<String, Outcome> outcomes = new ConcurrentHashMap<>();
@@ -218,6 +219,7 @@ class StoredDataTest {
                 ChangesRequest request = ChangesRequest.newBuilder()
                         .setCollection(collection)
                         .setAfter(after)
+                        .setCluster(clusterId)
                         .setLimit(data.oneOf(1, 5, 40))
                         .setLocal(data.random().nextBoolean())
                         .build();
@@ -287,8 +289,12 @@ class StoredDataTest {
 
     private void follow(String collection) {
         long after = confirmed.getOrDefault(collection, 0L);
-        for (var changes = client.followChanges(collection, after).iterator(); !stopped && changes.hasNext(); ) {
-            sawChanges(collection, after++, List.of(changes.next()));
+        for (var changes = client.followChanges(collection, after, clusterId).iterator();
+                !stopped && changes.hasNext(); ) {
+            sawChanges(
+                    collection,
+                    after++,
+                    List.of(changes.next().toBuilder().clearCursor().build()));
         }
     }
 
@@ -302,8 +308,10 @@ class StoredDataTest {
     }
 
     private void readReplica(int node, String collection, long revision) {
-        ChangesRequest.Builder request =
-                ChangesRequest.newBuilder().setCollection(collection).setLocal(true);
+        ChangesRequest.Builder request = ChangesRequest.newBuilder()
+                .setCollection(collection)
+                .setLocal(true)
+                .setCluster(clusterId);
         Await.until("node " + node + " has all of " + collection, () -> {
             try {
                 List<Change> changes =

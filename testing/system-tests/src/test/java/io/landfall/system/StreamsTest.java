@@ -16,8 +16,10 @@ import io.landfall.client.Outcome;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.Iterator;
 import java.util.List;
@@ -55,7 +57,7 @@ class StreamsTest {
         int bystander = (cluster.leaderOf(invoices) + 1) % 5;
         List<List<Item>> readers = List.of(
                 collect(() -> ownClient().followChanges(invoices, 0).map(StreamsTest::item)),
-                collect(() -> grpcChanges(bystander, 0)),
+                collect(() -> grpcChanges(bystander, "")),
                 collect(() -> events(bystander, "/v1/collections/" + invoices + "/changes/follow", "", "transaction")));
 
         write(40);
@@ -70,8 +72,9 @@ class StreamsTest {
         assertAllRead(readers, all.stream().map(Item::transaction).toList());
         assertThat(readers).containsOnly(all);
         int another = otherThan(bystander);
-        assertThat(grpcChanges(another, 70).limit(50).toList()).isEqualTo(all.subList(70, 120));
-        assertThat(events(another, "/v1/collections/" + invoices + "/changes/follow?after=3", "70", "transaction")
+        String cursor = all.get(69).position();
+        assertThat(grpcChanges(another, cursor).limit(50).toList()).isEqualTo(all.subList(70, 120));
+        assertThat(events(another, "/v1/collections/" + invoices + "/changes/follow?after=3", cursor, "transaction")
                         .limit(50)
                         .toList())
                 .isEqualTo(all.subList(70, 120));
@@ -118,7 +121,9 @@ class StreamsTest {
                 .get("/v1/collections/" + invoices + "/changes/follow?local=true")
                 .refused(400);
         cluster.http(0).get("/v1/partials/follow?cursor=nonsense").refused(400);
-        assertThat(cluster.http(0).get("/v1/partials/feed?cursor=AQH_fw").refused(400))
+        assertThat(cluster.http(0)
+                        .get("/v1/partials/feed?cursor=" + beyondTheFeed())
+                        .refused(400))
                 .contains("not from this cluster");
         assertThatThrownBy(() -> grpcPartials(0, "nonsense").findFirst()).hasMessageContaining("INVALID_ARGUMENT");
     }
@@ -128,16 +133,38 @@ class StreamsTest {
         write(1);
         String why = "is only at revision 1";
         String changes = "/v1/collections/" + invoices + "/changes";
+        String ahead = landfall.currentCursor(invoices).replace(":1@", ":2@");
 
-        for (String rest : List.of("?after=2", "?after=2&wait=10s", "/follow?after=2")) {
+        for (String rest : List.of("?cursor=", "?wait=10s&cursor=", "/follow?cursor=")) {
+            assertThat(cluster.http(0).get(changes + rest + ahead).refused(400)).contains(why);
+        }
+        assertThatThrownBy(() -> grpcChanges(0, ahead).findFirst()).hasMessageContainingAll("INVALID_ARGUMENT", why);
+        assertThatThrownBy(() -> landfall.changes(invoices, ahead).findFirst()).hasMessageContaining(why);
+        assertThatThrownBy(() -> landfall.followChanges(invoices, ahead).findFirst())
+                .hasMessageContaining(why);
+        assertThat(landfall.changes(invoices, landfall.currentCursor(invoices))).isEmpty();
+        cluster.http(0).get(changes + "?local=true&cursor=" + ahead).ok();
+    }
+
+    @Test
+    void aRevisionWithoutItsClusterIsRefusedByEveryInterface() {
+        write(2);
+        String why = "a revision alone";
+        String changes = "/v1/collections/" + invoices + "/changes";
+
+        for (String rest : List.of("?after=1", "?after=1&cluster=", "/follow?after=1", "?cursor=1")) {
             assertThat(cluster.http(0).get(changes + rest).refused(400)).contains(why);
         }
-        assertThatThrownBy(() -> grpcChanges(0, 2).findFirst()).hasMessageContainingAll("INVALID_ARGUMENT", why);
-        assertThatThrownBy(() -> landfall.changes(invoices, 2).findFirst()).hasMessageContaining(why);
-        assertThatThrownBy(() -> landfall.followChanges(invoices, 2).findFirst())
+        assertThat(follow(0, changes + "/follow", "1").statusCode()).isEqualTo(400);
+        var bare =
+                ChangesRequest.newBuilder().setCollection(invoices).setAfter(1).build();
+        assertThatThrownBy(() -> stub(0).followChanges(bare).next()).hasMessageContainingAll("INVALID_ARGUMENT", why);
+        assertThatThrownBy(() -> landfall.followChanges(invoices, 1).findFirst())
                 .hasMessageContaining(why);
-        assertThat(landfall.changes(invoices, 1)).isEmpty();
-        cluster.http(0).get(changes + "?after=2&local=true").ok();
+
+        String named = cluster.http(0).changesAfter(invoices).replace("?", "/follow?") + 0;
+        assertThat(events(0, named, "1", "revision").findFirst())
+                .contains(new Item(landfall.currentCursor(invoices), "2"));
     }
 
     @Test
@@ -151,6 +178,15 @@ class StreamsTest {
         String cursor = Base64.getUrlEncoder().withoutPadding().encodeToString(foreign);
         assertThat(cluster.http(1).get("/v1/partials/feed?cursor=" + cursor).refused(400))
                 .contains("from another cluster");
+    }
+
+    /// This cluster's cursor, at position 16,383 of the first shard.
+    private static String beyondTheFeed() {
+        String given =
+                cluster.http(0).get("/v1/partials/feed").ok().path("cursor").asText();
+        byte[] cursor = Arrays.copyOf(Base64.getUrlDecoder().decode(given), 8);
+        System.arraycopy(new byte[] {1, -1, 127}, 0, cursor, 5, 3);
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(cursor);
     }
 
     private void write(int count) {
@@ -195,10 +231,10 @@ class StreamsTest {
         return own;
     }
 
-    private Stream<Item> grpcChanges(int node, long after) {
+    private Stream<Item> grpcChanges(int node, String cursor) {
         var request = ChangesRequest.newBuilder()
                 .setCollection(invoices)
-                .setAfter(after)
+                .setCursor(cursor)
                 .setLimit(7);
         return Streams.stream(stub(node).followChanges(request.build()))
                 .flatMap(page -> page.getChangesList().stream())
@@ -219,15 +255,18 @@ class StreamsTest {
         return LandfallGrpc.newBlockingStub(channel);
     }
 
-    private Stream<Item> events(int node, String path, String lastEventId, String field) {
+    private HttpResponse<Stream<String>> follow(int node, String path, String lastEventId) {
         HttpClient client =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
         connections.add(client::shutdownNow);
         var request = HttpRequest.newBuilder(
                         URI.create("http://" + cluster.nodes().node(node).api() + path))
                 .header("Last-Event-ID", lastEventId);
-        Iterator<String> lines = client.sendAsync(request.build(), BodyHandlers.ofLines())
-                .join()
+        return client.sendAsync(request.build(), BodyHandlers.ofLines()).join();
+    }
+
+    private Stream<Item> events(int node, String path, String lastEventId, String field) {
+        Iterator<String> lines = follow(node, path, lastEventId)
                 .body()
                 .filter(line -> line.startsWith("id: ") || line.startsWith("data: "))
                 .map(line -> line.substring(line.indexOf(' ') + 1))
@@ -237,7 +276,7 @@ class StreamsTest {
     }
 
     private static Item item(Change change) {
-        return new Item(Long.toString(change.getRevision()), change.getTransaction());
+        return new Item(change.getCursor(), change.getTransaction());
     }
 
     private static List<String> transactions(List<Item> items) {

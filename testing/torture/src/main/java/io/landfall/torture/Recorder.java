@@ -1,6 +1,7 @@
 package io.landfall.torture;
 
 import io.landfall.api.Call;
+import io.landfall.api.ChangesRequest;
 import io.landfall.checker.Conditions;
 import io.landfall.checker.History;
 import io.landfall.checker.Operation;
@@ -25,6 +26,7 @@ final class Recorder {
     private final History.Builder history;
     private final Map<Integer, Line> lines = new ConcurrentHashMap<>();
     private volatile List<Integer> nodes = List.of();
+    private volatile String clusterId = "";
 
     Recorder(Conditions conditions) {
         history = History.builder(conditions);
@@ -58,13 +60,28 @@ final class Recorder {
 
     /// Waits until a little after the call's deadline. An answer that comes later still reaches the history.
     Operation ask(int node, Call.Builder call) {
+        if (call.hasChanges()) {
+            nameCluster(call.getChangesBuilder());
+        }
         Call tagged = call.setTag(tags.incrementAndGet()).build();
         var silence = new Operation(node, nowNanos(), nowNanos(), tagged, null);
-        return line(node)
+        Operation result = line(node)
                 .session()
                 .send(tagged)
                 .completeOnTimeout(silence, tagged.getDeadlineMillis() + GRACE.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
+        String told = result.heard().getChanges().getCluster()
+                + result.heard().getCollections().getCluster();
+        if (!told.isEmpty()) {
+            clusterId = told;
+        }
+        return result;
+    }
+
+    /// A revision needs its cluster's ID. Until an answer has told that, changes can only be read from the start.
+    private void nameCluster(ChangesRequest.Builder request) {
+        String known = clusterId;
+        request.setCluster(known).setAfter(known.isEmpty() ? 0 : request.getAfter());
     }
 
     /// Drops every connection, which puts the calls in flight into the history. Later calls connect again.

@@ -2,6 +2,7 @@ package io.landfall.server.api;
 
 import com.google.protobuf.Duration;
 import com.google.protobuf.Message;
+import io.landfall.api.ChangeCursor;
 import io.landfall.api.ChangesRequest;
 import io.landfall.api.ChangesResponse;
 import io.landfall.api.ClusterChangesRequest;
@@ -57,28 +58,32 @@ sealed interface StreamPosition {
 
         @Override
         public StreamPosition after(Message page) {
-            var changes = ((ChangesResponse) page).getChangesList();
-            long reached =
-                    changes.isEmpty() ? request.getAfter() : changes.getLast().getRevision();
-            return new Changes(
-                    request.toBuilder().setAfter(reached).setWait(HEARTBEAT).build());
+            return new Changes(from(((ChangesResponse) page).getCursor())
+                    .setWait(HEARTBEAT)
+                    .build());
         }
 
         @Override
         public StreamPosition resume(String eventId) {
-            if (!eventId.matches("[0-9]{1,18}")) {
-                throw ApiException.invalid("Last-Event-ID must be the last revision seen");
-            }
+            // A number is judged as `after` is: it needs a `cluster` in the URL.
             return new Changes(
-                    request.toBuilder().setAfter(Long.parseLong(eventId)).build());
+                    (eventId.matches("[0-9]{1,18}") ? from("").setAfter(Long.parseLong(eventId)) : from(eventId))
+                            .build());
         }
 
         @Override
         public List<Event> events(Message page) {
-            return ((ChangesResponse) page)
-                    .getChangesList().stream()
-                            .map(change -> new Event(Long.toString(change.getRevision()), change))
-                            .toList();
+            ChangesResponse changes = (ChangesResponse) page;
+            return changes.getChangesList().stream()
+                    .map(change -> new Event(
+                            new ChangeCursor(request.getCollection(), change.getRevision(), changes.getCluster())
+                                    .toString(),
+                            change))
+                    .toList();
+        }
+
+        private ChangesRequest.Builder from(String cursor) {
+            return request.toBuilder().clearAfter().setCursor(cursor);
         }
     }
 

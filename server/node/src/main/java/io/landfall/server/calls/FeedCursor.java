@@ -13,7 +13,7 @@ import java.util.TreeMap;
 final class FeedCursor {
     private static final int VERSION = 2;
 
-    /// Readers have saved these, which name no cluster.
+    /// These name no cluster.
     private static final int FIRST_VERSION = 1;
 
     private final int clusterHash;
@@ -25,13 +25,20 @@ final class FeedCursor {
 
     static FeedCursor parse(String text, int clusterHash, int shards) {
         FeedCursor cursor = new FeedCursor(clusterHash);
+        if (text.isEmpty()) {
+            return cursor;
+        }
         try {
             Decoder in = new Decoder(Base64.getUrlDecoder().decode(text));
-            long version = in.hasMore() ? in.number() : FIRST_VERSION;
-            if (version != VERSION && version != FIRST_VERSION) {
+            long version = in.number();
+            if (version == FIRST_VERSION) {
+                throw ApiException.invalid("the cursor is from an early release, and does not say which cluster it is"
+                        + " from; start again without it, and pass over the partials that are closed");
+            }
+            if (version != VERSION) {
                 throw unknown();
             }
-            if (version == VERSION && in.fixedInt() != clusterHash) {
+            if (in.fixedInt() != clusterHash) {
                 throw ApiException.invalid("the cursor is from another cluster; start again without it");
             }
             while (in.hasMore()) {

@@ -26,7 +26,7 @@ public final class ClientApiFuzzTest {
             {"lookup": {"id": "t", "wait": "1s"}}""", """
             {"resolve": {"id": "t~3"}}""", """
             {"acknowledge": {"id": "t~repair~2", "note": "n"}}""", """
-            {"partialFeed": {"cursor": "AQEC", "onlyOpen": true}}""", """
+            {"partialFeed": {"cursor": "AgAAAAABAg", "onlyOpen": true}}""", """
             {"partials": {"pageToken": "eA"}}""");
 
     @Test

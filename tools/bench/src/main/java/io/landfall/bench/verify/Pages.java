@@ -46,9 +46,16 @@ final class Pages implements CollectionSource {
 
     @Override
     public long revision(String collection) {
-        var firstKey =
-                ScanRequest.newBuilder().setCollection(collection).setLimit(1).setLocal(local);
-        return await(landfall.scan(firstKey.build())).getRevision();
+        return firstKey(collection).getRevision();
+    }
+
+    private ScanResponse firstKey(String collection) {
+        var request = ScanRequest.newBuilder()
+                .setCollection(collection)
+                .setLimit(1)
+                .setLocal(local)
+                .setCluster("");
+        return await(landfall.scan(request.build()));
     }
 
     @Override
@@ -57,7 +64,9 @@ final class Pages implements CollectionSource {
                 .setCollection(collection)
                 .setLimit(ROWS)
                 .setLocal(local);
-        var next = landfall.changes(request.setAfter(after).build());
+        var next = landfall.changes(request.setAfter(after)
+                .setCluster(firstKey(collection).getCluster())
+                .build());
         while (next != null) {
             ChangesResponse page = await(next);
             List<Change> changes = page.getChangesList();
