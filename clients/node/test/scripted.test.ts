@@ -109,6 +109,38 @@ test("what follows a forgotten read lands too, if that is answered with the last
   assert.equal(outcome.message, "1 written");
 });
 
+test("every use of tx after its function has ended is an error", async (t) => {
+  const landfall = await clientOf(t, () => ({ outcome: { outcome: "COMMITTED" } }));
+  let tx!: Tx;
+  await landfall.transact("b", (given) => (tx = given).put("c", "k", 1n));
+  const uses = [
+    () => tx.read("c", "k"),
+    () => tx.scan("c"),
+    () => tx.put("c", "k", 2n),
+    () => tx.insert("c", "new", 2n),
+    () => tx.add("c", "n", 2n),
+    () => tx.delete("c", "k"),
+    () => tx.deleteRange("c", { prefix: "k" }),
+    () => tx.reserve("c", "held", "n", 1n, 1000),
+    () => tx.confirm("c", "held"),
+    () => tx.release("c", "held"),
+    () => tx.giveUp("late"),
+    () => tx.atomic(),
+    () => tx.traceparent(""),
+  ];
+  await Promise.all(uses.map((use) => assert.rejects(async () => use(), /has ended/, String(use))));
+});
+
+test("known issue: a function lands whole, though it leaves a timer behind", async (t) => {
+  const landfall = await clientOf(t, () => ({ outcome: { outcome: "COMMITTED" } }));
+  const booking = landfall.transact("b", (tx) => {
+    const timer = setTimeout(() => tx.put("c", "lane", 1n), 3_600_000);
+    t.after(() => clearTimeout(timer));
+    tx.put("c", "order", 1n);
+  });
+  await assert.rejects(assert.rejects(booking), /Missing expected rejection/);
+});
+
 test("a function's own error about another request does not hide that its name has landed", async (t) => {
   const outcome = { id: "b", outcome: "COMMITTED", fate: { state: "COMMITTED", attempt: "b" } };
   const landfall = await clientOf(t, () => ({ outcome }));

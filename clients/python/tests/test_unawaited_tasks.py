@@ -1,135 +1,146 @@
-"""A function lands whole or not at all, also if it leaves a task behind."""
+"""A function lands whole or not at all, also if it leaves a task, a timer or a thread behind."""
 
 import asyncio
-import itertools
-import math
+import contextlib
+import gc
+import threading
 import unittest
-from collections import deque
-from types import SimpleNamespace
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
-from scripted import ScriptedNode
+from scripted import ScriptedNode, sound
 
-from landfall import AsyncLandfall, Committed
+from landfall import AsyncLandfall, AsyncTx, Code, Landfall, Tx
+from landfall.v1 import landfall_pb2 as pb
 
-
-async def spin(_held):
-    for _ in itertools.count():
-        await asyncio.sleep(0)
+LEFT_BEHIND = "Await every task"
 
 
-def write_after(turns):
-    async def take(tx):
-        for _ in range(turns):
-            await asyncio.sleep(0)
+def ledger_is_empty(call: pb.Call) -> object:
+    return {"failure": {"code": Code.NOT_FOUND}} if call.HasField("lookup") else sound(call)
+
+
+def keys_submitted(node: ScriptedNode) -> list[str]:
+    return sorted(action.put.key for sent in node.requests("submit") for action in sent.parts[0].actions)
+
+
+async def take(tx: AsyncTx, after: float | None = None) -> None:
+    if after is not None:
+        await asyncio.sleep(after)
+    with contextlib.suppress(RuntimeError):  # The run must fail even if the task hides its error.
         tx.put("c", "lane", 2)
 
-    return take
 
+class TasksTest(unittest.IsolatedAsyncioTestCase):
+    async def asyncSetUp(self) -> None:
+        self.node = ScriptedNode(self, ledger_is_empty)
+        self.landfall = AsyncLandfall(self.node.address)
+        self.addCleanup(self.landfall.close)
 
-class UnawaitedTasksTest(unittest.IsolatedAsyncioTestCase):
-    async def asyncSetUp(self):
-        asyncio.get_running_loop().set_debug(False)  # Or each turn records a stack trace.
-
-    async def test_what_follows_gathered_reads_lands_too(self):
-        self.assertCountEqual(await self.keys_written_behind(gathers=2), ["order", "lane"])
-
-    async def test_that_holds_at_any_depth(self):
-        self.assertCountEqual(await self.keys_written_behind(gathers=500), ["order", "lane"])
-
-    async def test_a_task_that_has_yet_to_start_lands_too(self):
-        async def take(tx):
-            tx.put("c", "lane", 2)
-
-        self.assertCountEqual(await self.keys_written_beside(take), ["order", "lane"])
-
-    async def test_a_task_that_waits_for_something_else_is_not_waited_for(self):
-        self.assertEqual(await self.keys_written_beside(lambda _: asyncio.Event().wait()), ["order"])
-
-    async def test_a_task_that_never_rests_is_an_error_only_if_the_function_started_it(self):
-        with self.assertRaisesRegex(RuntimeError, "Await every task"):
-            await self.keys_written_beside(spin)
-        self.assertCountEqual(await self.keys_written_behind(gathers=2), ["order", "lane"])
-
-    async def test_a_queue_that_changes_while_it_is_copied_is_looked_at_again(self):
-        def changing():
-            queue = deque([None, None])
-            for handle in queue:
-                queue.append(handle)
-                yield handle
-
-        loop = SimpleNamespace(_ready=changing())
-        with mock.patch("landfall._own_work.asyncio", get_running_loop=lambda: loop, sleep=asyncio.sleep):
-            self.assertCountEqual(await self.keys_written_beside(write_after(turns=0)), ["order", "lane"])
-
-    async def test_a_busy_task_that_cannot_write_is_not_waited_for(self):
-        self.assertEqual(await self.keys_written_beside(lambda _: spin(None)), ["order"])
-
-    async def test_nor_is_it_after_gathered_reads(self):
-        async def book(tx):
-            self.addCleanup(asyncio.create_task(spin(None)).cancel)
-            await asyncio.gather(tx.read_int("c", "lane"))
+    async def assert_fails_beside(self, begin: Callable[[AsyncTx], object]) -> None:
+        def book(tx: AsyncTx) -> None:
+            begin(tx)
             tx.put("c", "order", 1)
 
-        async with AsyncLandfall(ScriptedNode(self).address) as landfall:
-            self.assertIsInstance(await landfall.transact("b", book), Committed)
+        with self.assertRaisesRegex(RuntimeError, LEFT_BEHIND):
+            await self.landfall.transact("b", book)
+        self.assertEqual(keys_submitted(self.node), [])
 
-    async def test_a_busy_task_that_can_write_is_waited_for(self):
-        self.assertCountEqual(await self.keys_written_beside(write_after(turns=500)), ["order", "lane"])
+    async def test_a_task_fails_the_run_whenever_it_would_write(self) -> None:
+        for after in (None, 0, 0.001, 3600):
+            with self.subTest(after=after):
+                await self.assert_fails_beside(
+                    lambda tx, after=after: self.addCleanup(asyncio.create_task(take(tx, after)).cancel)
+                )
 
-    async def test_the_wait_ends_at_the_deadline(self):
-        with (
-            mock.patch("landfall._own_work.monotonic", return_value=math.inf),
-            self.assertRaisesRegex(RuntimeError, "Await every task"),
-        ):
-            await self.keys_written_beside(write_after(turns=500))
+    async def test_so_does_a_timer(self) -> None:
+        loop = asyncio.get_running_loop()
+        await self.assert_fails_beside(lambda tx: loop.call_later(3600, tx.put, "c", "lane", 2))
 
-    async def test_known_issue_a_busy_task_that_only_holds_tx_fails_the_call(self):
-        """The known issue "An asyncio function that leaves a busy task behind can fail"."""
-        with self.assertRaisesRegex(RuntimeError, "Await every task"):
-            self.assertEqual(await self.keys_written_beside(spin), ["order"])
+    async def test_so_does_work_that_waits_for_an_older_task(self) -> None:
+        await self.assert_fails_beside(asyncio.Queue().put_nowait)
 
-    async def test_known_issue_a_loop_that_hides_its_queue_leaves_deep_work_out(self):
-        """The known issue "On uvloop, Python can leave out work"."""
-        with mock.patch("landfall._own_work.asyncio", get_running_loop=object):
-            keys = await self.keys_written_behind(gathers=20)
-        self.assertIn("order", keys)
-        with self.assertRaises(AssertionError):
-            self.assertIn("lane", keys)
+    async def test_so_does_a_task_that_writes_after_reads_at_any_depth(self) -> None:
+        has_read = asyncio.Event()
 
-    async def keys_written_beside(self, work):
-        def book(tx):
-            self.addCleanup(asyncio.create_task(work(tx)).cancel)
-            tx.put("c", "order", 1)
-
-        node = ScriptedNode(self)
-        async with AsyncLandfall(node.address) as landfall:
-            await landfall.transact("b", book)
-        return [action.put.key for action in node.requests("submit")[0].parts[0].actions]
-
-    async def keys_written_behind(self, gathers):
-        tasks, has_read = [], asyncio.Event()
-
-        async def free(tx):
-            pallets = await tx.read_int("c", "lane")
+        async def free(tx: AsyncTx) -> None:
+            await tx.read_int("c", "lane")
             has_read.set()
-            return pallets
 
-        async def take(tx):
+        async def deep(tx: AsyncTx) -> None:
             reads = free(tx)
-            for _ in range(gathers):
+            for _ in range(500):
                 reads = asyncio.gather(reads)
             await reads
-            tx.put("c", "lane", 2)
+            await take(tx)
 
-        async def book(tx):
-            tasks.append(asyncio.create_task(take(tx)))
+        async def book(tx: AsyncTx) -> None:
+            self.addCleanup(asyncio.create_task(deep(tx)).cancel)
             await has_read.wait()
             tx.put("c", "order", 1)
 
-        node = ScriptedNode(self)
-        async with AsyncLandfall(node.address) as landfall:
-            await landfall.transact("b", book)
-        await asyncio.gather(*tasks, return_exceptions=True)
-        actions = node.requests("submit")[0].parts[0].actions
-        return [action.put.key for action in actions]
+        with self.assertRaisesRegex(RuntimeError, LEFT_BEHIND):
+            await self.landfall.transact("b", book)
+        self.assertEqual(keys_submitted(self.node), [])
+
+    async def test_awaited_tasks_and_a_task_without_tx_cost_no_wait(self) -> None:
+        async def book(tx: AsyncTx) -> AsyncTx:
+            self.addCleanup(asyncio.create_task(asyncio.Event().wait()).cancel)
+            await asyncio.gather(tx.read("c", "a"), tx.scan("c", limit=0), take(tx, 0.001))
+            await asyncio.wait_for(tx.read("c", "b"), 60)
+            tx.put("c", "order", 1)
+            return tx
+
+        with mock.patch("landfall._holders.sleep", side_effect=AssertionError):
+            await self.landfall.transact("b", book)
+        self.assertEqual(keys_submitted(self.node), ["lane", "order"])
+
+    async def test_tasks_that_failed_or_were_cancelled_have_let_go(self) -> None:
+        async def fail(_tx: AsyncTx) -> None:
+            raise ValueError
+
+        async def book(tx: AsyncTx) -> None:
+            await asyncio.gather(fail(tx), return_exceptions=True)
+            with contextlib.suppress(asyncio.TimeoutError):
+                await asyncio.wait_for(take(tx, 3600), 0.001)
+            tx.put("c", "order", 1)
+
+        await self.landfall.transact("b", book)
+        self.assertEqual(keys_submitted(self.node), ["order"])
+
+
+class ThreadsTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.node = ScriptedNode(self, ledger_is_empty)
+        self.landfall = Landfall(self.node.address)
+        self.addCleanup(self.landfall.close)
+        self.pool = ThreadPoolExecutor(1)
+        self.addCleanup(self.pool.shutdown)
+
+    def test_work_that_waits_in_a_pool_fails_the_run(self) -> None:
+        free = threading.Event()
+        self.addCleanup(free.set)
+        self.pool.submit(free.wait)
+
+        def book(tx: Tx) -> None:
+            self.pool.submit(tx.put, "c", "lane", 2)
+            tx.put("c", "order", 1)
+
+        self.assertRaisesRegex(RuntimeError, LEFT_BEHIND, self.landfall.transact, "b", book)
+        self.assertEqual(keys_submitted(self.node), [])
+
+    def test_work_whose_result_was_taken_lands(self) -> None:
+        for _ in range(200):
+            self.landfall.transact("b", lambda tx: self.pool.submit(tx.put, "c", "lane", 2).result())
+        self.assertEqual(keys_submitted(self.node), ["lane"] * 200)
+
+    def test_garbage_is_no_holder_however_old(self) -> None:
+        def book(tx: Tx) -> None:
+            cycle: list[object] = [tx]
+            cycle.append(cycle)
+            gc.collect()
+            tx.put("c", "order", 1)
+
+        self.landfall.transact("b", book)
+        self.assertEqual(keys_submitted(self.node), ["order"])

@@ -1,0 +1,54 @@
+"""Makes sure that nothing which a function has left behind can still use its `tx`.
+
+Only what refers to `tx` can write through it, be that a task, a timer, a thread or an item in a queue. So a run is
+submitted only once `tx` has the references that it had before the function, and no others. The pauses below decide
+only how soon a run fails, and never what it commits. See journal/bugs/unawaited-task-commits-half.md.
+"""
+
+import gc
+import sys
+import weakref
+from time import monotonic
+
+from landfall._run import BaseTx
+from landfall._waiting import Mailboxes, sleep
+
+# Work that has ended lets go a moment later: a pool's thread once it runs again, and a cycle once it is collected.
+# Each step is a pause in seconds, and the oldest generation to collect after it. The oldest is dear, so it comes late.
+_STEPS = ((0, 1), (0.002, None), (0.01, 2), (0.05, None), (0.2, None), (0.25, None), (0.25, None), (0.25, 2))
+
+
+class Holders:
+    def __init__(self, tx: BaseTx) -> None:
+        self._tx = tx
+        self._before = 0
+
+    def count(self) -> None:
+        """Call just before the function. The constructor cannot, since its own argument would be counted."""
+        self._before = self._count()
+
+    async def require_none(self, mailboxes: Mailboxes, deadline: float) -> None:
+        for seconds, generation in _STEPS:
+            if not self._remain() or monotonic() >= deadline:
+                break
+            await sleep(mailboxes, seconds)
+            if generation is not None and self._remain():
+                gc.collect(generation)
+        if self._remain():
+            raise RuntimeError(
+                "The function returned while something still held its tx, so nothing was submitted."
+                " Await every task, join every thread, and store tx nowhere that outlives the function."
+            )
+
+    def _remain(self) -> bool:
+        held = self._count() > self._before
+        # In this order, or a thread could use it and let go in between.
+        if self._tx._run.used_late:
+            raise RuntimeError(
+                "The function's tx was used after it had returned, so nothing was submitted."
+                " Await every task, and join every thread."
+            )
+        return held
+
+    def _count(self) -> int:
+        return sys.getrefcount(self._tx) + weakref.getweakrefcount(self._tx)
