@@ -89,6 +89,18 @@ test("a CA file that is a pipe is read once", async (t) => {
   await assert.doesNotReject(landfall.listCollections());
 });
 
+test("a token file that is a pipe is read once", async (t) => {
+  const pipe = (process.env.LANDFALL_TOKEN_FILE = `${dir}/piped.token`);
+  execFileSync("mkfifo", [pipe]);
+  t.after(() => rmSync(pipe));
+  spawn("sh", ["-c", 'printf %s "$1" > "$0"', pipe, String(token)]);
+  const landfall = new Landfall([`127.0.0.1:${port}`, `localhost:${port}`], { ca });
+  t.after(() => landfall.close());
+  delete process.env.LANDFALL_TOKEN_FILE;
+
+  await assert.doesNotReject(Promise.all([landfall.listCollections(), landfall.listCollections()]));
+});
+
 test("a token file may be missing for a while, once it has been read", async (t) => {
   const tokenFile = (process.env.LANDFALL_TOKEN_FILE = `${dir}/changing.token`);
   const landfall = connect(t, { ca });

@@ -31,3 +31,12 @@ class NewAuthorityTest(unittest.TestCase):
             connecting.start()
             connecting.join(60)
             grpc.ssl_channel_credentials.assert_called_with(pem)
+
+    def test_so_is_a_token_in_a_pipe(self) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            os.mkfifo(pipe := Path(folder, "token"))
+            threading.Thread(target=pipe.write_text, args=["piped"], daemon=True).start()
+            with mock.patch.dict(os.environ, LANDFALL_TOKEN_FILE=str(pipe)):
+                credentials = Credentials(None, None)
+            first = credentials.headers()
+        self.assertEqual([first, credentials.headers()], [[("authorization", "Bearer piped")]] * 2)

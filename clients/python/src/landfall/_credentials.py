@@ -74,5 +74,7 @@ def _read_ca(file: File) -> bytes:
 
 def _token_from_environment() -> Token | None:
     if file := os.environ.get("LANDFALL_TOKEN_FILE"):
+        if Path(file).is_fifo():  # A pipe gives its content once, and then blocks whoever opens it.
+            return Path(file).read_text("utf-8")
         return lambda: Path(file).read_text("utf-8")
     return os.environ.get("LANDFALL_TOKEN") or None

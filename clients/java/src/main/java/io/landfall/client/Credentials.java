@@ -68,10 +68,16 @@ public final class Credentials {
         return new Credentials(() -> CompositeChannelCredentials.create(trust.get(), new Bearer(token)));
     }
 
-    /** The token is read again whenever a connection opens, so the file can be replaced while the client runs. */
+    /** A regular file is read again whenever a connection opens, so it can be replaced while the client runs. */
     public static Credentials fromFiles(@Nullable Path ca, Path tokenFile) {
-        read(tokenFile);
-        return of(ca, () -> read(tokenFile));
+        return of(ca, tokensIn(tokenFile));
+    }
+
+    static Supplier<String> tokensIn(Path file) {
+        // A pipe gives its content once, and then blocks whoever opens it.
+        boolean canBeReadAgain = Files.isRegularFile(file);
+        String first = read(file);
+        return () -> canBeReadAgain ? read(file) : first;
     }
 
     /** What was given to {@link #setDefaults}, or else {@link #fromEnvironment}. */

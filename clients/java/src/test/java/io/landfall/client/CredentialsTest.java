@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,6 +44,22 @@ class CredentialsTest {
     void whatEditorsPutAroundATokenIsDropped(String text) throws IOException {
         assertThat(presented(() -> text)).isEqualTo("Bearer " + TOKEN);
         Credentials.fromFiles(null, Files.write(temp.resolve("token"), text.getBytes(UTF_8)));
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aPipeIsReadOnceAndARegularFileEachTime() throws Exception {
+        Path pipe = temp.resolve("pipe");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        new ProcessBuilder("sh", "-c", "printf %s \"$1\" > \"$0\"", pipe.toString(), TOKEN).start();
+        Supplier<String> piped = Credentials.tokensIn(pipe);
+        assertThat(List.of(presented(piped), presented(piped))).containsOnly("Bearer " + TOKEN);
+
+        Path file = Files.writeString(temp.resolve("token"), TOKEN);
+        Supplier<String> renewed = Credentials.tokensIn(file);
+        Files.writeString(file, "successor");
+        assertThat(presented(renewed)).isEqualTo("Bearer successor");
     }
 
     @Test
