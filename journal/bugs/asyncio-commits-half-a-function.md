@@ -14,3 +14,5 @@
 **Cost.** 16 turns of the loop for a function that reads in other tasks, as `gather` does. On an idle loop that is about 41 µs.
 
 **Test.** `test_unawaited_tasks.py`. It failed before.
+
+**Since then,** [one rule about who holds `tx`](unawaited-task-commits-half.md) has replaced this fix and its tests.

@@ -19,3 +19,5 @@ So is a task that is still running after 10,000 turns. Node.js has the same rule
 **Cost.** Each run looks through the loop's queue at least once.
 
 **Test.** `test_unawaited_tasks.py`. Three cases failed before.
+
+**Since then,** [one rule about who holds `tx`](unawaited-task-commits-half.md) has replaced this fix and its tests.

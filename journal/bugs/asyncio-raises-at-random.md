@@ -11,3 +11,5 @@
 **Cost.** One more turn of the loop in that case.
 
 **Test.** `test_a_queue_that_changes_while_it_is_copied_is_looked_at_again` in `test_unawaited_tasks.py`.
+
+**Since then,** [one rule about who holds `tx`](unawaited-task-commits-half.md) has replaced this fix and its tests.

@@ -18,3 +18,5 @@
 **Cost.** It relies on CPython's `sys.getrefcount`.
 
 **Test.** `test_unawaited_tasks.py`. Three cases failed before, and one more shows what is left.
+
+**Since then,** [one rule about who holds `tx`](unawaited-task-commits-half.md) has replaced this fix and its tests.

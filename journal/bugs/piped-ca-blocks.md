@@ -11,3 +11,5 @@
 **Cost.** One `stat` for each connection.
 
 **Test.** `security.test.ts` and `test_new_authority.py`.
+
+**A token file** had the same mistake in Java and Python, and is now also read once if it is a pipe. The known issue named Node.js too, which was already right, and only lacked a test. Java's is in `CredentialsTest`.

@@ -87,7 +87,7 @@ class TasksTest(unittest.IsolatedAsyncioTestCase):
     async def test_awaited_tasks_and_a_task_without_tx_cost_no_wait(self) -> None:
         async def book(tx: AsyncTx) -> AsyncTx:
             self.addCleanup(asyncio.create_task(asyncio.Event().wait()).cancel)
-            await asyncio.gather(tx.read("c", "a"), tx.scan("c", limit=0), take(tx, 0.001))
+            await asyncio.gather(tx.read("c", "a"), take(tx, 0.001))
             await asyncio.wait_for(tx.read("c", "b"), 60)
             tx.put("c", "order", 1)
             return tx

@@ -1,0 +1,45 @@
+# Half of a function committed if it left work behind
+
+**Found by** a tester, who widened the known issue about uvloop: on asyncio's own loop, a task that slept for 1 ms before it took the lane was left out, and the order committed.
+
+**The cause.** Four [earlier fixes](asyncio-waits-for-an-unrelated-task.md) tried to let such work finish, by giving the loop turns and looking into its private queue. That covers only work that is ready to run.
+We had written that no client can know of work that waits for something else. In Python that was wrong.
+
+## Python
+
+Only what refers to `tx` can write. So a run is closed when its function returns, and submitted only once `tx` has just the references that it had before. If it is used meanwhile, or is still held after a second, the call raises with nothing submitted.
+The rule knows nothing of loops, so it covers uvloop, timers, threads, a pool's queue and a task that is older than the function. The counting of turns is deleted.
+
+| Considered | Why not |
+| --- | --- |
+| Fail at once if the count differs | Work that has ended lets go late. A pool's thread sets its result before it drops its arguments, and an exception can keep frames in a cycle. So the client waits, and collects garbage, but only if the count differs |
+| Wait for the holders, and include their writes | Whether a program works would depend on its timing, and a task that fails would still leave half |
+| Fail only if a task that the function began is alive too | It would spare a function that merely stores `tx`. But it misses `pool.submit(take, tx)` and a queue to an older worker, and Python before 3.12 does not show a task's context |
+| Find out who the holders are | `gc.get_referrers` walks the whole heap for each link, and an object that has `tx` may be used by any thread |
+
+**Cost.** Two counts for each run. A function that stores `tx` where it outlives the call, as a mock does with its arguments, now fails. One that leaves `tx` in an old cycle costs a full collection.
+
+**What is left.** Work that never runs, or has already failed, holds nothing. That is a coroutine which was neither awaited nor made a task, or a task that raised before it wrote. Python itself reports both.
+
+## Node.js and Java
+
+Neither counts references, and "will this callback use `tx`?" has no other answer.
+
+| Tried or considered | Result |
+| --- | --- |
+| Node.js: `async_hooks`, to fail if a timer or request that the function began is pending | In a small model, a function of 20 awaits went from 3.6 to 28 µs, and the hooks apply to the whole process. It also flagged an honest `Promise.race` with a timeout, since it cannot see who holds `tx` |
+| A weak reference and a forced collection | It answers the right question, but took 53 ms for each run with a Node.js heap of 37 MB. Java's `System.gc()` also stops the whole process, and may be turned off |
+| Java: allow only the function's thread | The error would land in the same future that nobody watches, after the rest had been sent |
+| Java: an inheritable thread-local, to see new threads | It misses a pool's existing threads, and flags a pool that grows |
+
+So there the rest still commits, and the late use must be loud. It was not always:
+
+| Use after the end | Before | Now |
+| --- | --- | --- |
+| Java: a read, a scan, `giveUp`, `expect`, `expectCollection`, `atomic`, `traceparent` | Accepted. A read could take a turn | Throws |
+| Java: a write in a future that nobody watches | Threw, unseen | Is also logged, if the rest was submitted |
+| Node.js and Python: `traceparent`. Python: `atomic` | Accepted | Throws |
+
+Java's scans had also missed [the fix for reads](java-commits-half-a-function.md): a function that ended on another thread could cut the code after a scan in two.
+
+**Test.** `test_unawaited_tasks.py`, `UnawaitedReadTest` and `scripted.test.ts`. The last two each show what is left, as an expected failure.
