@@ -7,8 +7,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.landfall.backup.BackupException;
 import io.landfall.backup.LandedTransaction;
 import io.landfall.backup.Restore;
-import io.landfall.core.model.LapseNames;
-import io.landfall.core.wire.Bytes;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -36,7 +34,7 @@ final class UndoneFile implements Restore.UndoneList, AutoCloseable {
     /// Nobody has to make a lapse good, since its keys are back with their timers.
     @Override
     public void add(LandedTransaction undone) {
-        if (LapseNames.homeOf(Bytes.of(undone.id().split("~", -1)[0])).isPresent()) {
+        if (undone.isLapse()) {
             lapses++;
         } else {
             write(RestoreOptions.asJson(undone));
