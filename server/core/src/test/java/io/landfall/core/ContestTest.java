@@ -4,6 +4,7 @@ import static io.landfall.core.Rivals.check;
 import static io.landfall.core.Rivals.put;
 import static io.landfall.core.Rivals.ticket;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.core.OvertakingTest.Handover;
 import io.landfall.core.collection.OfflineCollection;
@@ -180,6 +181,17 @@ class ContestTest {
         rig.receive(new ToCollection.Forget(new Watermark(new Ticket(1, 2, 0), Set.of())));
         rig.pass(2_000);
         assertThat(rig.stagedBytes).isZero();
+    }
+
+    /// See "A lost rival that only checked a key counts as committed" among the known issues.
+    @Test
+    void knownIssueThousandsOfUndecidedRivalsKeepItOutThoughAllAreLost() {
+        IntStream.range(2, 4_000).forEach(this::commitCheck);
+        IntStream.range(2, 4_000).forEach(number -> hear(number, true));
+        rivals.step(Verb.FINISH, WRITER);
+
+        assertThatThrownBy(() -> assertThat(rivals.partState(WRITER)).isEqualTo(LANDED))
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test
