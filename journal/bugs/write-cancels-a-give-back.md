@@ -13,7 +13,14 @@
 | How does it travel? | A new kind of action, which needs version 14. A gateway at 13 would have to drop the field, so a `confirm` that met a leader at 14 would be lost, and a resend would change its content | A touch of an internal key with no action, which every build stages. Clients can be upgraded before the cluster is finalized |
 | When is it judged? | At once, like a check | Once no staged part writes the key. A blind put would otherwise slip in behind a staged reservation, and an add would be refused after an atomic cancellation had been answered |
 | Is it final at once? | The key may have come from a stale read in another collection | The coordinator first waits for all checks, as for a failed add |
-| A lapse that adds to a key with adds | Refusing it: two keys that add to each other would stay for ever | It still cancels them. The manual says so |
+| A lapse that adds to a key with adds | Cancelling them, as the first fix did, so that two keys that add to each other would not stay for ever. Keeping the counter's timer: the lapse does not know it, so the counter's leader would have to rewrite the part | It is an add that cannot apply: the key stays, a metric rises, and it is tried again. Keys in a circle do stay, but that loses nothing, and shows |
+
+**Two holes that a tester found in it,** both by reading.
+
+- A lapse waived all its touches, its adds among them. With `sum` set to give 2 back, a lapse that added 1 to `sum` made it permanent. Now only its deletes are waived.
+- The guard looked at the latest holder only. Behind a staged reservation and a staged cancellation, a careless put saw no adds, and was staged. If the cancellation was then lost, the put ended the reservation. Walking all holders would make a hot key's line quadratic. Instead no write goes behind a holder with other adds, waiver or not (`OrderedCommitsTest`).
+
+**Could the server spare 0.2.0's clients?** The tester looked again. Their `confirm` is a check of the key's revision and a delete. Those are the very bytes of `if tx.read(hold): tx.delete(hold)`, which is the likeliest way to lose an amount by mistake. So no rule can tell the two apart. A check shows that the value was read, and not that the expiry was seen. Their `release` could be recognized, since it makes the key's own adds, but a program that cannot confirm must be upgraded anyway.
 
 **Cost.** Clients of 0.2.0 cannot `confirm` or `release` once the cluster is at 14, and are told so. A part with a waiver, as each of a lapse is, looks up one more key, which is absent. A deleted range waits for its keys' rows before it is staged.
 

@@ -16,8 +16,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /// Copies timers into those [KeyRows] that lack them, because an earlier build wrote them or a restore loaded them.
-/// Each
-/// member does that by itself, and no key is read from its rows meanwhile.
+/// Each member does that by itself, and no key is read from its rows meanwhile.
 final class TimerBackfill {
     private final RowSweep sweep;
     private final List<Runnable> waiting = new ArrayList<>(0);
