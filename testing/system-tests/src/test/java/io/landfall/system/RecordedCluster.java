@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.landfall.local.LocalCluster;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -24,13 +25,12 @@ final class RecordedCluster {
         try (FileChannel lock = FileChannel.open(turn, CREATE, WRITE)) {
             lock.lock();
             LocalCluster nodes = LocalCluster.open(dir);
-            try {
+            // Unlike a finally block, this does not hide why the nodes did not start.
+            try (Closeable _ = () -> NodeLogs.collectAndDestroy(nodes)) {
                 nodes.setSettings(nodes.settings().withJvmOptions("-XX:TieredStopAtLevel=1", "-ea:io.landfall..."));
                 nodes.members().forEach(nodes::forgetPosition);
                 nodes.up();
                 test.on(nodes);
-            } finally {
-                NodeLogs.collectAndDestroy(nodes);
             }
         }
     }
