@@ -19,7 +19,33 @@ The rule knows nothing of loops, so it covers uvloop, timers, threads, a pool's 
 
 **Cost.** Two counts for each run. A function that stores `tx` where it outlives the call, as a mock does with its arguments, now fails. One that leaves `tx` in an old cycle costs a full collection.
 
-**What is left.** Work that never runs, or has already failed, holds nothing. That is a coroutine which was neither awaited nor made a task, or a task that raised before it wrote. Python itself reports both.
+### What a tester found
+
+Of 20 small programs, one committed half and eight correct ones failed.
+
+| Program | Cause | Fix |
+| --- | --- | --- |
+| A task that was left waiting on `asyncio.open_connection`. **The rest committed** | A loop keeps its tasks weakly, and a stream its reader. The client's own collection ended the task, so nothing held `tx` | The loop's tasks are kept while the client waits |
+| `log.exception` with a handler that keeps records, as pytest's does. The errors of a `gather` that are kept. A failed future in a cache | A traceback keeps the variables of calls that have ended | `_tracebacks.py` walks back from `tx` as far as such calls. It passes only if links explain every reference on the way, so a running thread still shows |
+| `tx` in a context variable that is reset | The client's own timer copied the context, and lives until the read's deadline | That timer has an empty context. The application's timers still copy it |
+| A tool that reads the whole stack's variables, as error reporters do | Before Python 3.13 that leaves a copy in each frame, also in the client's | No frame of the client has `tx` as a variable |
+| A mock, and `pdb` | They do hold it | None. The manual lists them |
+
+Clearing the ended frames was tried first. A cleared frame still keeps its function, and so the closure that has `tx`, and it loses what a post-mortem would show.
+
+With 100 tasks, a heap of a million lists and a very busy machine, one run of 2 s each gave this CPU time for a call:
+
+| Function | 0.2.0 | With the rule | With these fixes |
+| --- | --- | --- | --- |
+| Plain | 356 µs | 486 µs | 474 µs |
+| Awaits a thread | 445 µs | 584 µs | 512 µs |
+| Has a `wait_for` time out | 501 µs | 540 µs | 531 µs |
+| Keeps a caught exception in a variable, every time | 541 µs | 2,092 µs | 2,974 µs |
+| Logs one to a handler that keeps it, once in 100 | 364 µs | 4,008 µs, and those calls fail | 1,766 µs |
+
+The first three rows are within that machine's noise. The last two are full collections: one call's young collection ages the cycles of all that run beside it.
+
+**What is left.** A task that the collector ends before the function returns, or on another thread's loop, is missed. Python reports that it was destroyed. Work that never runs, or has already failed, holds nothing. That is a coroutine which was neither awaited nor made a task, or a task that raised before it wrote. Python itself reports both.
 
 ## Node.js and Java
 

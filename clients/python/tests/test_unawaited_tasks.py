@@ -2,8 +2,13 @@
 
 import asyncio
 import contextlib
+import contextvars
 import gc
+import logging
+import socket
+import sys
 import threading
+import traceback
 import unittest
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -30,6 +35,21 @@ async def take(tx: AsyncTx, after: float | None = None) -> None:
         await asyncio.sleep(after)
     with contextlib.suppress(RuntimeError):  # The run must fail even if the task hides its error.
         tx.put("c", "lane", 2)
+
+
+def log_an_error(mistake: Callable[[], object]) -> None:
+    try:
+        mistake()
+    except TypeError:
+        logging.getLogger(__name__).exception("going on without it")
+
+
+class Orders:
+    def __init__(self, tx: Tx) -> None:
+        self.tx = tx
+
+    def fail(self) -> None:
+        self.tx.put("c", "order", None)
 
 
 class TasksTest(unittest.IsolatedAsyncioTestCase):
@@ -83,6 +103,69 @@ class TasksTest(unittest.IsolatedAsyncioTestCase):
         with self.assertRaisesRegex(RuntimeError, LEFT_BEHIND):
             await self.landfall.transact("b", book)
         self.assertEqual(keys_submitted(self.node), [])
+
+    async def test_so_does_a_task_that_only_a_socket_will_wake(self) -> None:
+        """A stream's reader is kept only weakly, so the garbage collector can end such a task."""
+        ours, theirs = socket.socketpair()
+        self.addCleanup(ours.close)
+        self.addCleanup(theirs.close)
+        gc.disable()
+        self.addCleanup(gc.enable)
+        waits = asyncio.Event()
+
+        async def ask_then_take(tx: AsyncTx) -> None:
+            reader, writer = await asyncio.open_connection(sock=ours)
+            with contextlib.closing(writer):
+                waits.set()
+                await reader.readline()
+            await take(tx)
+
+        async def book(tx: AsyncTx) -> None:
+            asyncio.create_task(ask_then_take(tx))  # noqa: RUF006
+            await waits.wait()
+            tx.put("c", "order", 1)
+
+        with self.assertRaisesRegex(RuntimeError, LEFT_BEHIND):
+            await self.landfall.transact("b", book)
+        self.assertEqual(keys_submitted(self.node), [])
+
+    async def test_a_traceback_hides_no_task_that_shares_its_closure(self) -> None:
+        async def book(tx: AsyncTx) -> None:
+            async def later() -> None:
+                await take(tx, 3600)
+
+            self.addCleanup(asyncio.create_task(later()).cancel)
+            log_an_error(lambda: tx.put("c", "order", None))
+            tx.put("c", "order", 1)
+
+        with self.assertLogs(), self.assertRaisesRegex(RuntimeError, LEFT_BEHIND):
+            await self.landfall.transact("b", book)
+        self.assertEqual(keys_submitted(self.node), [])
+
+    async def test_a_context_variable_that_was_reset_is_no_holder(self) -> None:
+        current: contextvars.ContextVar[AsyncTx] = contextvars.ContextVar("tx")
+
+        async def book(tx: AsyncTx) -> None:
+            token = current.set(tx)
+            await current.get().read("c", "a")
+            current.get().put("c", "order", 1)
+            current.reset(token)
+
+        await self.landfall.transact("b", book)
+        self.assertEqual(keys_submitted(self.node), ["order"])
+
+    async def test_nor_are_the_errors_of_tasks_that_are_kept(self) -> None:
+        errors: list[object] = []
+
+        async def book(tx: AsyncTx) -> None:
+            async def fail() -> None:
+                await tx.read("c", None)
+
+            errors.extend(await asyncio.gather(fail(), fail(), return_exceptions=True))
+            tx.put("c", "order", 1)
+
+        await self.landfall.transact("b", book)
+        self.assertEqual(keys_submitted(self.node), ["order"])
 
     async def test_awaited_tasks_and_a_task_without_tx_cost_no_wait(self) -> None:
         async def book(tx: AsyncTx) -> AsyncTx:
@@ -140,6 +223,44 @@ class ThreadsTest(unittest.TestCase):
             cycle: list[object] = [tx]
             cycle.append(cycle)
             gc.collect()
+            tx.put("c", "order", 1)
+
+        self.landfall.transact("b", book)
+        self.assertEqual(keys_submitted(self.node), ["order"])
+
+    def test_nor_is_the_traceback_of_a_log_record_that_is_kept(self) -> None:
+        def book(tx: Tx) -> None:
+            log_an_error(Orders(tx).fail)
+            tx.put("c", "order", 1)
+
+        with self.assertLogs():
+            self.landfall.transact("b", book)
+        self.assertEqual(keys_submitted(self.node), ["order"])
+
+    def test_a_traceback_hides_no_thread_that_shares_its_helper(self) -> None:
+        free = threading.Event()
+        self.addCleanup(free.set)
+
+        def wait_with(_orders: Orders) -> None:
+            free.wait()
+
+        def begin(orders: Orders) -> None:
+            waiting = [orders]
+            threading.Thread(target=lambda: wait_with(waiting.pop())).start()
+
+        def book(tx: Tx) -> None:
+            orders = Orders(tx)
+            begin(orders)
+            log_an_error(orders.fail)
+            tx.put("c", "order", 1)
+
+        with self.assertLogs():
+            self.assertRaisesRegex(RuntimeError, LEFT_BEHIND, self.landfall.transact, "b", book)
+        self.assertEqual(keys_submitted(self.node), [])
+
+    def test_a_tool_may_read_the_variables_of_the_whole_stack(self) -> None:
+        def book(tx: Tx) -> None:
+            traceback.StackSummary.extract(traceback.walk_stack(sys._getframe()), capture_locals=True)
             tx.put("c", "order", 1)
 
         self.landfall.transact("b", book)

@@ -5,22 +5,30 @@ submitted only once `tx` has the references that it had before the function, and
 only how soon a run fails, and never what it commits. See journal/bugs/unawaited-task-commits-half.md.
 """
 
+import asyncio
 import gc
 import sys
 import weakref
 from time import monotonic
+from typing import Generic, TypeVar
 
 from landfall._run import BaseTx
+from landfall._tracebacks import only_tracebacks_share
 from landfall._waiting import Mailboxes, sleep
 
+TxT = TypeVar("TxT", bound=BaseTx)
+
+_OLDEST = 2
 # Work that has ended lets go a moment later: a pool's thread once it runs again, and a cycle once it is collected.
 # Each step is a pause in seconds, and the oldest generation to collect after it. The oldest is dear, so it comes late.
 _STEPS = ((0, 1), (0.002, None), (0.01, 2), (0.05, None), (0.2, None), (0.25, None), (0.25, None), (0.25, 2))
 
 
-class Holders:
-    def __init__(self, tx: BaseTx) -> None:
-        self._tx = tx
+class Holders(Generic[TxT]):
+    __slots__ = ("_before", "tx")
+
+    def __init__(self, tx: TxT) -> None:
+        self.tx = tx
         self._before = 0
 
     def count(self) -> None:
@@ -28,12 +36,18 @@ class Holders:
         self._before = self._count()
 
     async def require_none(self, mailboxes: Mailboxes, deadline: float) -> None:
+        if not self._remain():
+            return
+        # A loop keeps its tasks only weakly. A collection could end one that waits for a socket, before it has written.
+        _spared = _pending_tasks()
         for seconds, generation in _STEPS:
-            if not self._remain() or monotonic() >= deadline:
+            if not self._remain():
                 break
-            await sleep(mailboxes, seconds)
+            await sleep(mailboxes, max(0, min(seconds, deadline - monotonic())))
             if generation is not None and self._remain():
                 gc.collect(generation)
+            if generation == _OLDEST and self._remain() and only_tracebacks_share(self):
+                self._before = self._count()
         if self._remain():
             raise RuntimeError(
                 "The function returned while something still held its tx, so nothing was submitted."
@@ -43,7 +57,7 @@ class Holders:
     def _remain(self) -> bool:
         held = self._count() > self._before
         # In this order, or a thread could use it and let go in between.
-        if self._tx._run.used_late:
+        if self.tx._run.used_late:
             raise RuntimeError(
                 "The function's tx was used after it had returned, so nothing was submitted."
                 " Await every task, and join every thread."
@@ -51,4 +65,11 @@ class Holders:
         return held
 
     def _count(self) -> int:
-        return sys.getrefcount(self._tx) + weakref.getweakrefcount(self._tx)
+        return sys.getrefcount(self.tx) + weakref.getweakrefcount(self.tx)
+
+
+def _pending_tasks() -> object:
+    try:
+        return asyncio.all_tasks()
+    except RuntimeError:  # This thread runs no loop.
+        return None

@@ -12,6 +12,7 @@ import random
 import sys
 from collections import deque
 from collections.abc import AsyncGenerator, Coroutine
+from contextvars import Context
 from queue import Empty, Queue
 from typing import Any, Generic, Protocol, TypeVar, cast
 
@@ -107,7 +108,8 @@ class _Waker:
         sleepers = self._sleepers.get(tick)
         if sleepers is None:
             sleepers = self._sleepers[tick] = set()
-            self.loop.call_at(tick * _TICK_SECONDS, self._wake_sleepers, tick)
+            # The timer outlives the wait, so it must not keep the caller's context variables, which may hold a `tx`.
+            self.loop.call_at(tick * _TICK_SECONDS, self._wake_sleepers, tick, context=Context())
         return sleepers
 
     def _wake_sleepers(self, tick: int) -> None:
