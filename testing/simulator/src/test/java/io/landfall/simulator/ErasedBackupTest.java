@@ -40,6 +40,9 @@ class ErasedBackupTest {
     private final Path path;
     private final BackupFolder folder;
 
+    /// Every request of a restore.
+    private final StringBuilder sent = new StringBuilder();
+
     ErasedBackupTest(@TempDir Path path) {
         this.path = path;
         folder = new BackupFolder(path);
@@ -75,6 +78,28 @@ class ErasedBackupTest {
                 assertThat(List.of("unrelated", "afterwards"))
                         .allMatch(id -> lookUp(restored, id).contains("spared"));
             }
+        }
+    }
+
+    /// Whatever a restore sends is in the new cluster's logs, even if a later batch deletes it.
+    @Test
+    void aRestoreSendsNoErasedValue() throws IOException {
+        try (Scene scene = new Scene("a", "b")) {
+            scene.commit(part("a", text("17/in-the-rows", SECRET) + text("170", "spared")));
+            backUp(scene);
+            scene.commit(part("a", text("17/in-the-changes", SECRET)) + part("b", text("17/k", "spared")));
+            scene.commit(part("a", put("anchor", 1, "")));
+            backUp(scene);
+            erase(scene);
+            scene.commit(part("a", put("17/in-the-rows", 2, "")));
+            backUp(scene);
+
+            assertThat(folder.chains()).hasSize(1);
+            try (Scene restored = restore()) {
+                assertThat(restored.keys("a")).hasSize(3).isEqualTo(scene.keys("a"));
+                assertThat(restored.keys("b")).hasSize(1).isEqualTo(scene.keys("b"));
+            }
+            assertThat(sent.toString()).contains("spared").doesNotContain(SECRET);
         }
     }
 
@@ -133,8 +158,9 @@ class ErasedBackupTest {
 
     private Scene restore() {
         Scene restored = new Scene();
-        var _ = Restore.run(
-                restored.access(), RestorePlan.choose(folder, new Target.Latest(), SILENT), SILENT, _ -> {});
+        SimulatedAccess access = restored.access();
+        access.beforeStep = sent::append;
+        var _ = Restore.run(access, RestorePlan.choose(folder, new Target.Latest(), SILENT), SILENT, _ -> {});
         restored.pass(5);
         return restored;
     }

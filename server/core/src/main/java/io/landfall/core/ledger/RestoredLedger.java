@@ -1,6 +1,7 @@
 package io.landfall.core.ledger;
 
 import io.landfall.core.model.Cut;
+import io.landfall.core.model.Erasure;
 import io.landfall.core.model.TransactionOutcome;
 import io.landfall.core.wire.Bytes;
 import java.util.List;
@@ -62,6 +63,11 @@ public final class RestoredLedger {
 
     public void finish() {
         shards.forEach(RestoredShard::finish);
+    }
+
+    /// Those in the cut.
+    public List<Erasure> erasures() {
+        return shards.stream().flatMap(shard -> shard.erasures().stream()).toList();
     }
 
     /// The highest that a row from after the cut names.
