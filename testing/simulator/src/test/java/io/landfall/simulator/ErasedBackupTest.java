@@ -3,10 +3,12 @@ package io.landfall.simulator;
 import static io.landfall.simulator.BackupSimulationTest.SILENT;
 import static io.landfall.simulator.Scene.part;
 import static io.landfall.simulator.Scene.put;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.api.Answer;
 import io.landfall.api.FinalizeUpgradeRequest;
+import io.landfall.api.Outcome;
 import io.landfall.api.Retention;
 import io.landfall.backup.Backup;
 import io.landfall.backup.BackupFolder;
@@ -14,12 +16,14 @@ import io.landfall.backup.Restore;
 import io.landfall.backup.RestorePlan;
 import io.landfall.backup.Target;
 import io.landfall.core.directory.Catalog;
+import io.landfall.core.runtime.RowSweep;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.ClusterVersion;
 import io.landfall.core.wire.Decoder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -103,6 +107,34 @@ class ErasedBackupTest {
         }
     }
 
+    /// The sweep pauses after the earlier partials, and the backup reads the shard then.
+    @Test
+    void aFullBackupThatReadsAShardBeforeItsSweepRestoresNoErasedAction() throws IOException {
+        try (Scene scene = new Scene("a", "b")) {
+            openPartialsInTheSecondShard(scene, RowSweep.STEP_ROWS);
+            closePartial(scene, PARTIAL, "17/p", SECRET);
+            SimulatedAccess access = scene.access();
+            access.beforeStep = step -> {
+                if (step.getGroup() == 2
+                        && step.hasRowsFrom()
+                        && step.getRowsFrom().isEmpty()) {
+                    eraseUntilLogged(scene);
+                }
+            };
+            StringBuilder copied = new StringBuilder();
+            access.afterStep = answer -> {
+                copied.append(answer);
+                return answer;
+            };
+            var _ = Backup.run(access, folder, false, SILENT, _ -> false);
+
+            assertThat(copied.toString().contains(SECRET)).isTrue();
+            try (Scene restored = restore()) {
+                assertIsErased(restored, PARTIAL);
+            }
+        }
+    }
+
     @Test
     void neitherAnErasureNorARetentionBreaksTheChainAtAClosedPartial() throws IOException {
         try (Scene scene = new Scene("a", "b")) {
@@ -171,6 +203,34 @@ class ErasedBackupTest {
         assertThat(lookUp(scene, id)).contains(value);
     }
 
+    private static void openPartialsInTheSecondShard(Scene scene, int count) {
+        scene.setFaults("stalls { collection: 'a' step: COMMIT }");
+        var victims = IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> "early-" + i)
+                .filter(id -> Catalog.shardOf(Bytes.of(id), 2) == 2)
+                .limit(count)
+                .map(id -> scene.start("submit { id: '" + id + "' hold {} " + part("b", put(id, 1, ""))
+                        + part("a", "checks { key: 'contested' }" + put(id, 1, "")) + " }"))
+                .toList();
+        scene.pass(2);
+        var _ = scene.startSubmit(part("a", put("contested", 1, "")));
+        scene.pass(2);
+        scene.setFaults("");
+        assertThat(victims).allMatch(victim -> victim.get().getOutcome().getOutcome() == Outcome.Kind.PARTIAL);
+    }
+
+    /// A cursor names its next step. The second shard is the last group to log the erasure.
+    private static void eraseUntilLogged(Scene scene) {
+        String cursor = "";
+        do {
+            cursor = eraseStep(scene, cursor).getErase().getCursor();
+        } while (!new String(Base64.getUrlDecoder().decode(cursor), ISO_8859_1).contains("CHECK"));
+    }
+
+    private static Answer eraseStep(Scene scene, String cursor) {
+        return scene.call("erase { collection: 'a' prefixes: '17/' cursor: '" + cursor + "' }");
+    }
+
     private static void assertIsErased(Scene scene, String id) {
         assertThat(lookUp(scene, id)).contains("PARTIAL").doesNotContain(SECRET);
     }
@@ -182,7 +242,7 @@ class ErasedBackupTest {
     private static void erase(Scene scene) {
         String cursor = "";
         for (int tries = 0; tries < 300; tries++) {
-            Answer answer = scene.call("erase { collection: 'a' prefixes: '17/' cursor: '" + cursor + "' }");
+            Answer answer = eraseStep(scene, cursor);
             cursor = answer.hasErase() ? answer.getErase().getCursor() : cursor;
             if (answer.hasErase() && cursor.isEmpty()) {
                 return;
