@@ -9,6 +9,11 @@
 | RocksDB never deletes a blob file that a crash cut short, and the purge waited for it | That script's control | `UnfinishedBlobs` deletes them at the start |
 | A purge of the log inherited the pause of the last, up to 32 s | Seed 950000000019. It has no other test | The pause is reset |
 
+**A partial that arose during an erasure kept its values.** The erasure's own delete can make one, by overtaking a stalled part. The sweep passes over it while it is open. If somebody closed it before the last look at the open partials, `erase` ended as if all were well.
+A tester found that by reading, and `ErasureTest` showed it. One more look just before the erasure is logged would miss a partial that is recorded later. Looking only for closed partials that have the values would miss one that the leader swept late, and a follower early.
+So both looks now read one pass of the feed of partials, and the second refuses at any new one that has such actions, or has lost its actions in that collection. The price is that the first look reads every partial, as the sweep does.
+A transaction that stays without an outcome through the whole erasure, while every node answers, would still be missed. We did not try that.
+
 **The control that never ended** was taken for slow, on a crowded core. Our next guess was that a share by bytes, which RocksDB applies to the count of files, rewrote new files again and again. That was true, and is mended, but was not the cause.
 On free cores all blobs were rewritten in 13 s, and the purge then slept beside one file, which the script's `kill` had cut short. Making RocksDB scan for obsolete files did not remove it. Now 1.2 GiB of history are erased in 15 s.
 

@@ -14,7 +14,11 @@ Beginning a new full backup, as for a collection, would cost a whole copy. From 
 | Put the swept rows in the feed again | Each replica sweeps in its own time, outside the log's order |
 | **Put the erasure in the feed** | Built. A restore applies those in its cut to the partials that were closed before them |
 
-A full backup can read a shard's rows after an erasure was logged and before its sweep, and its feed then begins too late. So the first page of rows also lists the erasures that are not yet swept. That window has no test.
+A full backup can read a shard's rows after an erasure was logged and before its sweep, and its feed then begins too late. So the first page of rows also lists the erasures that are not yet swept. `ErasedBackupTest` reaches that window behind a thousand other partials, at which the sweep pauses.
+
+**The values were in the new cluster's files.** "Keys were right" was true only of what a client saw. A restore loads the rows and then every change, so each erased value went into five new logs just before its delete.
+A tester saw that in the code, and then found the values with `grep` after both restores that were tried. Erasing again in the new cluster would need a rewrite of every store, and the values would have been on its disks meanwhile.
+So a restore now leaves out each value that an erasure in its cut covers. It does so only if the cut has the revision at which the range was empty, so that no restored key can differ.
 
 The backup's files still hold the values, as they hold every deleted one. Only a new full backup, and deleting the older, ends that.
 
