@@ -26,7 +26,7 @@ search() {
   shift 2
   if [[ -n ${DEEP:-} ]]; then optimize=-O2 slots=26; fi
   cd "$(mktemp -d -p "$scratch")"
-  cp "$models/$model.pml" "$models/reach.h" .
+  cp "$models/$model.pml" "$models"/*.h .
   { spin "$@" -a "$model.pml" && cc "$optimize" -w -DSAFETY -DNOREDUCE -o pan pan.c && ./pan -n -m200000 -w"$slots"; } >report 2>&1
   if grep 'assertion violated' report | grep -qv 'invalid array index'; then
     result=violated
