@@ -1,0 +1,336 @@
+# Convoys: committing a booking in one round
+
+**Status: modelled, and not built.** This entry has the design and [the plan](#the-build-plan). Nothing in the product uses it yet.
+
+A *convoy* is a set of groups that one node leads. That node checks a booking in memory, each group logs its share in its own Raft log, and
+the booking is answered when all those entries have committed. That is one round and one fsync in place of two.
+
+The models changed the first design a good deal. It has [no anchor, manifest or fence](#the-candidates) any more, and a block is
+[a list](#blocks-across-loops). They also showed [one case](#when-a-group-has-no-majority) in which a convoy is less available than two rounds, and which no rule removes.
+
+## The problem, and how we know
+
+A booking makes 12 crossings and 2 fsyncs in a row, on up to six machines, so the worst of them sets every wait. Profiles are flat, and [tuning](ceiling.md) is used up.
+
+An earlier prototype, [kept with its runs](experiments/convoy/README.md), showed what one round is worth. It changed the real nodes of `4aa82043`, and had no holding, no order of blocks and no recovery.
+All figures in this section and the next are that prototype's, and were not measured again. Each is one run's median second, as p50/p99 in ms, on a 32-core EPYC with fsync on. Only three of these runs had their answers checked.
+
+| Variant | 5,000/s, p50 | 30,000/s | 60,000/s | µs of CPU a booking at 60,000/s |
+| --- | --- | --- | --- | --- |
+| Two rounds, three runs | 6.2, 4.8, 5.2 | 21/36, 17/32, 18/27 | 34/52, 30/46, 32/47 | 236, 190, 208 |
+| No timers | 4.7 | 12/23 | 24/47 | 286 |
+| All leaders on one node | 9.9 | 30/50 | carries 40,000 | |
+| That, no timers, atomic transactions | 4.3 | 11/24 | carries 40,000 | |
+| One node, one round, today's messages | 4.3 | 11/22 | carries 51,000 | |
+| One node, fused, no timers | 3.3 | 8.8/19 | 23/48 | 170 |
+| **That, free loops, two followers in bulk**, two runs | **2.4, 2.3** | **4.8/16, 5.0/16** | **7.8/33, 7.3/34** | 211, 189 |
+| Four free loops, opaque blocks, two runs | 2.9, 2.8 | 6.1/17, 6.0/16 | 9.7/31, 7.0/20 | 171, 170 |
+
+*Fused* means no ticket, message, receipt or watermark. *Free* means a thread for each of the leader's loops, with no cycle. *Opaque* means that followers log a block without looking into it.
+
+On five busy 8-core machines in three zones, at 30,000/s and with every answer right, it had 18/35 and 15/30, against 60/648 and 66/837. Two rounds met more steal there, and on quieter hosts had 38/84.
+
+Four results were against it:
+
+- Killing the gathered node gave four seconds with a p99 of 995, 1,458, 2,015 and 2,540. Two rounds had one second of 270. Cold code and caches are the likely cause.
+- When the leader's machine lost 2.65 cores, the median passed 200 at 22,000/s. The prototype could not move.
+- With 2 ms round trips injected on one machine, the median at 30,000/s fell only from 36 to 26. That is unexplained.
+- Three of five runs with four free loops had a worst second at 60,000/s with a p99 of 170 to 291. The worst of two rounds was 122.
+
+It gains no multiple in CPU, bytes or peak rate, and nothing for a booking that spans convoys.
+
+## The candidates
+
+| Candidate | Verdict |
+| --- | --- |
+| Gather the leaders, and change nothing else | Harmful: see the table. Gathering must stay off until fusing works |
+| One Raft group for the cell | The simplest, and the only one without the case below. But every collection must keep its own log, order and elections |
+| Two members that only log | Saves 20 µs. The job says five replicas |
+| An **anchor** logs each block's manifest and the convoy's end, and its successor has every group log a fence | The first design. Safe, by [convoy-anchored.pml](../testing/models/convoy-anchored.pml). But all groups stop whenever that one has no majority, even under a living leader |
+| **No anchor.** Each share says how many groups its block has. Any group's log can hold the end, and a later term is the fence | **Chosen.** It has two kinds of entry and one role less, and one entry less in each block |
+| Each entry names its block's groups | Lets a recovery skip some groups. Under load a block has most of them, and a mask of 300 costs 38 bytes an entry |
+| A group that is asked closes itself in memory, in place of a fence | Rejected on paper. A sick group's new leader could close all the others and then die, and the living leader could no longer log its end |
+| No marks: a follower applies what has committed | It would have to undo rows. Marks stay, but nothing waits for them |
+| One thread decides | Needs no rule across loops, but the prototype's was full at 36,000/s. The list below is the same code on any number of loops |
+| The last loop to check takes the open block's number, and each loop commits a part as it arrives | The prototype's way. Block numbers fall in a log, unless each loop counts what is on its way and holds back the rest |
+| **A block is a list,** which is closed first and then committed by each loop in one step | **Chosen.** It costs one more hop between threads, and keys stay reserved until the block closes. Neither has been measured |
+
+## The rules
+
+A **joint** is a fused transaction. A **block** is a numbered list of joints, and a group's **share** is what a block writes there. Any other decision is **plain**.
+A **mark** is a block number that is known to be settled. The **end** is the last block that counts.
+
+### Joining
+
+1. A convoy has an ID that is never used again, and a **roster**: its groups, each with its term, and the voters, which are the same in all.
+2. Each group logs JOIN, with the roster. It does so only in that term, with those voters, while it holds nothing, and while no member is being changed.
+   No block is made until every JOIN has committed.
+
+### Blocks across loops
+
+3. The ledger shard admits a joint, and its name is open from then on. Each collection checks its part and reserves its keys. Nothing revokes such a part, is staged behind it, or reads tentatively from it.
+   If any part is hindered or fails, all are released and the transaction takes two rounds. So no loss is ever decided here.
+4. When all parts have passed, the **shard** decides, behind the same gate as any commit, and adds the joint to the open block.
+5. Closing a block fixes its list, and so the number of its groups. Each loop takes the blocks in order, and commits all its parts of one in one step.
+   A part that only checks still gives its group a share, which may be empty. Its commit overtakes revoked rivals as any other does.
+6. Once all collections have done so, each shard writes its joints' rows, with their revisions, as its share of the same block.
+
+### Holding and settling
+
+7. A share is logged whole in one entry, with its block's number and count of groups. A replica **holds** it, and all plain decisions behind it, until it knows that the block is settled or within the end.
+   Plain decisions with nothing held ahead of them apply at once. They have no block, and wait for no other group.
+8. A block is **settled** once all its shares have committed in the roster's terms, and the block before it is settled. An answer leaves once its own entry has committed and every share ahead of it in its group is settled.
+9. The leader's own replica applies a settled block at once. Followers learn of it from the mark in the next entry, and an idle group gets an entry for that. A replica's mark never falls.
+
+### Ending
+
+10. The leader **gives up** at its last settled block, and settles nothing more. It does so when any group's term ends, when a block has been unsettled for too long, when anybody asks about the convoy, and by plan.
+    It logs END in every group that it still leads. **Each takes effect when it commits there.**
+11. END applies what is held through that block, and discards the rest, with the plain decisions behind it.
+12. A leader that has a share beyond the end, even if only in its memory, appends nothing after END. Once that has committed, it takes a new term. Its memory, its tickets and its provisional revisions rest on what was discarded.
+13. A group **reports** its end, if it has one. Otherwise it reports only from a later term than the roster's: its mark, and each held block with its count.
+14. A leader of a later term serves nothing while it holds a share. It asks the roster, and takes any end that is reported. If *all* have reported none, the end is the longest run of whole blocks above the highest mark.
+    A block is whole if as many groups hold it as it counts. It logs that END in its own group.
+
+### Forgetting, and members
+
+15. A group keeps a **record** of each convoy, beside those of later ones, until every group of the roster has reported an end or knows nothing. Then it logs FORGET.
+    Its leader asks for those reports, and finds its own end by rule 14, also if it holds nothing. It never asks while the convoy is open in its own term.
+    Every message and entry about a record names its convoy.
+16. Only a leader that a round has confirmed may say that it knows nothing. That counts as holding no block.
+17. While a group has a record, it is not removed after a drop, and no voter is moved by plan. A voter that is lost for good is replaced all the same.
+    So a group that is dead for good keeps a record alive in the others, and with it their voters in place. `status` must say so.
+18. A handover needs no rule for safety. For speed, the leader first stops admitting, waits briefly for its blocks to settle, and gives up. Nothing is discarded then, and the next convoy may have the same terms.
+19. Records, marks and held entries are saved with the applied index, in the same write, and travel in every copy. A copy replaces them.
+
+### Export
+
+20. `export` applies a copy's whole log by rules 7 and 11, and writes out its records and what it still holds. It never chooses an end. `import` does, from all the copies:
+
+| The copies show | Lands | The rest is |
+| --- | --- | --- |
+| an end, in a copy that is known to be complete | through that end | left out |
+| none, and all copies are complete | the longest run, as in rule 14 | left out |
+| none in a complete copy, and some copy may lag or is missing | the longest run. An end in a lagging copy counts only as a mark | **in doubt** |
+
+A block can land although a lagging copy lacks its share. `import` must report that as it does any missing write.
+
+### Why it is safe
+
+**There is one end.** The leader names only one, and logs it only in the roster's terms. An end is computed only when every group has reported from a later term, without the leader's end.
+By then neither that end nor another share can commit anywhere, so all who compute it see the same blocks. A higher mark only skips blocks that were whole.
+
+**It includes all that was answered.** A settled block has committed in all its groups, as have those before it, so it is within either kind of end. A block within the end is whole. One beyond it was never answered or applied.
+
+**Whatever a decision rested on survives with it.** A joint is listed after its checks, so it is in a later block than any write that they saw. It has a share in each group that it checked, behind the plain decisions that it saw there.
+A plain decision rests only on its own group's log and on answers. The end cuts each log at one place, so no revision has a hole.
+
+**The serial order stands.** A joint holds all its keys when its shard decides, as a transaction does when its last part is staged. So [the design's argument](../docs/design.md#why-that-is-serializable) applies unchanged, and so does that for cuts.
+
+## When a group has no majority
+
+Today a collection with a majority always goes on. An ordinary part frees its keys after its hold, and an atomic one locks only its own keys.
+
+| Fault | With an anchor | By these rules |
+| --- | --- | --- |
+| Whole nodes fail | All groups have the same voters, so all have a majority or none has | The same. Rule 17 keeps it so |
+| One group has no majority, and the leader lives | If that is the anchor, **every group that holds an entry stops** | The others end the convoy and go on, most after an election |
+| One group has no majority, and the leader is lost before its END has committed in any other | Every group that holds an entry stops | **Every group that holds a share stops, until that one has a majority again** |
+
+**The last row breaks the promise that a collection frees itself after a hold.** The whole collection waits, for reads too, and no timeout ends that. None of the README's seven promises is broken, and no answer is wrong.
+
+No rule can mend it while groups commit apart. A group that holds a share cannot tell two histories apart. In one, the silent group committed its share and the booking was answered, so discarding it loses a confirmed write.
+In the other, the silent group never had it, so applying it makes a partial with no rival. One round leaves no time to record which. Only a log or an election that the groups share would, or a copy of every part in every group.
+
+It takes a member that is bad while its node is up, in one group and not in another, and then enough faults to take both that group's majority and the leader. For example, one member's rows are damaged, and the leader and one more node die.
+A power cut that damages three members of one group does it too. If that group never comes back, the way out is a restore or `export`, for the whole cluster. Today the other collections would go on.
+
+So a convoy should keep some slack: **it runs only while the same nodes have running members of all its groups.** The leader gives up as soon as they differ, and starts the next convoy without the odd group.
+That leaves the faults that come together, or within the time that it takes to notice the first. This rule is not modelled. The case belongs in the known issues from the day that convoys are on.
+
+## The holes that were found
+
+*Search* means that Spin found it in rules that I believed. *Reading* means that I found it while writing a model or reading the code, and then planted it to see the model fail.
+
+| Hole | Found by | What failed | Rule | Model and flag |
+| --- | --- | --- | --- | --- |
+| Only the anchor could end a convoy | Reading | A collection with a majority and a living leader held an entry for ever | 10 | anchored, `REACH_WAITS_FOR_THE_ANCHOR` |
+| Parts committed as they arrived | Reading | Block 2 came before block 1 in a log, so an end at 1 leaves a hole in the revisions | 5 | loops, `BUG_COMMITS_AS_IT_ARRIVES` |
+| The row needs revisions, so it is a step later than the parts | Reading | The parts landed and the row did not, so a resend would land again | 6 | loops, `BUG_THE_SHARD_DOES_NOT_WAIT` |
+| A part that only checks has nothing to log | Reading | A joint survived, and the plain commit that it had read did not | 5 | loops, `BUG_A_CHECK_LEAVES_NO_ENTRY` |
+| The prototype ignored revoked parts, and left the name free | Reading | A revoked part landed over a joint's write. One name landed twice | 3, 5 | loops, `BUG_SPARES_THE_REVOKED`, `BUG_LEAVES_THE_NAME_FREE` |
+| "A replica applies only when its own log says so" | Reading the code | `LeaderLog` promises that an entry is applied before a task runs, so scans and saves would have cost a second round | 9 | disks: the early release is safe, and `BUG_A_MARK_MAY_FALL` is its trap |
+| A joint was decided on whichever loop was last, and the gate is on the shard's | Reading | With a gate at admission, a cut held a joint without one that it had read | 4 | cut, `BUG_GATE_AT_ADMISSION` |
+| "PROBE waits until nothing is held" | Reading | Under load that is never. Only what a successor inherits matters, and rule 14 covers it | 14 | cut, `BUG_PROBES_WHILE_HOLDING` |
+| "A group remembers until it has the end" | Reading | With no anchor, a slow group then found nobody who knew, and discarded a block that another had applied | 15 | next, `BUG_FORGETS_AT_ITS_OWN_END` |
+| A dropped group was removed with its record | Reading | The same, since any node answers for a removed group | 17 | next, `BUG_REMOVED_WHILE_IT_REMEMBERS` |
+| A follower said that it knew nothing | Reading | It had not yet applied JOIN, and a whole block was discarded | 16 | next, `BUG_A_LAGGING_REPLICA_SAYS_UNKNOWN` |
+| A group moved once it had its own end | Reading | Two dead nodes took its majority, and a group with one waited for it | 17 | members, `BUG_MOVES_AT_ITS_OWN_END` |
+| The leader answered for a group that had yet to join, and then joined it | **Search** | The asker forgot the convoy and moved. The other then logged a share, and waited for ever | 10 | members, `BUG_ANSWERS_AND_THEN_JOINS` |
+| `export` took the longest run | Reading | One lagging copy silently removed answered blocks from all the complete ones | 20 | export, `BUG_A_LAGGING_COPY_REFUTES` |
+| `export` believed any end | Reading | An END that never committed was lower than the real one | 20 | export, `BUG_TRUSTS_THE_END_OF_A_LAGGING_COPY` |
+
+Wrong guesses:
+
+- That `proceed-without` must choose an end. Within two bad replicas it loses no committed entry, so to a convoy it is one more election. The same goes for old, damaged and emptied disks, given rule 19.
+- That the entries of two-round transactions need block numbers. They only wait in line.
+- That `import` would go wrong if it counted whole blocks in spite of an end. I planted that, and the model held: a block that is whole in the copies has been discarded by none of them. The flag is gone.
+- That a lookup's answer without a round could show a held row. `LedgerRecord.isCommittedForGood` asks whether the row was read from the store, so it cannot.
+- My first check of progress let faults happen until a group had its end. So a state that only a fault could leave was never judged. The faults now end at a step of their own.
+- With sending as a step, the search of convoy-next.pml did not end in four minutes. A report is now sent as soon as it may be.
+
+## The searches
+
+[The models' README](../testing/models/README.md#convoys) says what each one checks. Sizes are in stored states.
+
+| Model | In every run of the tests | Planted mistakes, all caught | Larger bounds, searched once |
+| --- | --- | --- | --- |
+| convoy | 5,084,536 | 12 | Three blocks: 83,203,192, with hash compaction |
+| convoy-loops | 1,772,688 | 8 | All nine shapes of each transaction: 9,833,874 |
+| convoy-next | 4,608,167 | 7 | |
+| convoy-cut | 90,285 | 5 | |
+| convoy-members | 38,548 | 6 | |
+| convoy-disks | 2,419,009 | 8 | Five faults: 6,318,056 |
+| convoy-export | 742,174 | 3 | Two lagging copies: 3,082,328. Three blocks: 9,865,005, with hash compaction |
+| convoy-anchored | 1,678,291 | 10 | |
+
+None found an error. Hash compaction can miss a state, so those two are not proofs. The 96 searches of a test run take about 280 s of CPU, most of it in the C compiler, and the largest needs 510 MB.
+
+**Not modelled:**
+
+- The models together. Each assumes what the others show, and all take Raft as given.
+- Time: when to give up, and the slack above. Holds start again with each new term, so a convoy that failed again and again could keep a hold from running out. The next convoy must back off, and leave out the group that failed it.
+- `add`s and their bounds, ranges, whole-collection checks, timers, LAST, contests, turns and tentative reads beside joints.
+- What a loop does with reserved parts when the convoy ends. By hand: a block that lacks a share can never be whole, so they are released.
+- Several shares in one entry, which only commit together. Two convoys at once, which share no group.
+- A cut's revisions and feeds, backups, erasure, a rolling upgrade, and the replacement of a lost voter in rule 17.
+- Losses beyond two bad replicas in a running cluster, as after a wrong order. An end below a replica's mark would show one, and must stop that member.
+- In export: plain entries, missing copies, and the records of more than one convoy.
+
+## The build plan
+
+Names that exist were checked against the code of `2a6442d5`. The others are proposals.
+
+### Forms
+
+All wait behind `ClusterVersion.CONVOYS`, which is checked in one place: before a leader logs JOIN. That is 14 if it lands before 14 is released, and otherwise 15.
+
+A convoy's entry begins with the number 127, which `CollectionReplica.Decision` and `LedgerReplica.Decision` must leave free. The directory never joins, and its entries begin with a length, so it must not be tested for that.
+Any other entry is plain, as today, so a group in no convoy pays one comparison.
+
+| Form | Content |
+| --- | --- |
+| `ConvoyId` | The roster's lowest group, its term, and a count within that term |
+| Entry JOIN | ID, voters, and each group with its term |
+| Entry SHARES | The mark; the length of the plain decisions that come first; for each share its block, count of groups and length; then the decisions. A share's length includes the plain decisions behind it. With no decisions it is a mark. It belongs to the last JOIN |
+| Entry END | ID and block. It is never held itself, and touches only that convoy's shares |
+| Entry FORGET | ID |
+| Collection decision `LAND` | The packed name, the body, the revision and the `WriteMetadata`, as in the prototype. A shard's share is today's `PUT` |
+| State row `convoys` | For each record: the roster, the mark, and the end if any |
+| State row `held` | The held pieces in order, each with its block, count and bytes. `applied` stays Raft's index, since the fast path and `lead` need that to advance |
+| `ToGroup.AskConvoy` | ID |
+| `ConvoyReport`, as the answer | ID, group, and one of: an end; a mark with the held blocks and their counts; nothing known |
+| Export | `UnderWay` facts for each record, and for each held piece the rows and facts that it would change. A new export format |
+
+Backups read only the keys and the history, so they hold no record and nothing held. A group joins no convoy while it is being restored.
+
+### Interfaces
+
+Land these first, with the forms and their frozen bytes. They go in `core.runtime`, which collections and the ledger already see.
+
+```java
+/// Piece 1 adds these to Replica.
+void release(ConvoyId convoy, long settled);   // rule 9
+boolean holdsShares();
+List<Roster> convoys();                        // its records
+Optional<ConvoyReport> report(ConvoyId id);    // empty while rule 13 forbids one
+
+/// Piece 1. Rule 14, written once for recovery and for import. Empty while reports are lacking.
+static OptionalLong ConvoyEnd.of(Roster roster, Collection<ConvoyReport> reports);
+
+/// Piece 2 implements it, and piece 4 calls it on the shard's loop. ProposalBatcher.convoy() gives it, or null.
+interface Convoy {
+    boolean takes(List<Integer> collections);
+    void check(Joint joint);     // has each collection's loop call Joint.check, and then the shard's Joint.checked
+    void list(Joint joint);      // rule 4
+    void release(Joint joint);   // has each collection's loop call Joint.release
+}
+
+/// Piece 4 implements it. Each call comes on the loop of the group that it is about.
+interface Joint {
+    int shard();
+    List<Integer> collections();
+    int bytes();
+    void check(int part, LeaderRole collection, Runnable done);
+    void checked();
+    void commit(int part, LeaderRole collection);   // within the share
+    void record();                                  // within the shard's share
+    void release(int part, LeaderRole collection);
+    void abandoned();                               // the convoy ended before record(), so it takes two rounds
+}
+
+/// Piece 2 implements it, one for a node, and pieces 3 and 5 call it from any loop.
+interface ConvoyLeader {
+    ConvoyLog open(GroupContext context, Replica replica, LeaderLog log, Runnable resign);   // for each term
+    void form(List<Integer> groups, List<Integer> voters);
+    void drain(int group, Runnable ended);   // rule 18
+    void giveUp(ConvoyId convoy);            // rule 10
+}
+```
+
+`ConvoyLog` is a `LeaderLog` that wraps the group's own. It also takes END and FORGET from piece 3, with or without a running role.
+
+### The five pieces
+
+**1. Holding, and stopped nodes.** New `HeldEntries`, `ConvoyEntry`, `ConvoyEnd`. Owns `Replica`, `OfflineReplica`, `StoppedNode`, `UnderWay`, `StagedVerdicts` and `ExportProof`.
+
+- `Replica.apply` and `OfflineReplica.apply` each have their own loop over `applyDecision`. Make them one, through `HeldEntries`.
+- `appliedEntries` must count an entry only once all of it is released, and never one without decisions. `RowCache.trim` drops the leader's rows by that count, against `ProposalBatcher.openEntry`. Counting a held entry would lose a write from the leader's view.
+- `Replica.save` does nothing unless the index has advanced. After `release` it must save at the same index, or `readRows` and a new leader's lookups read old rows. `release` also calls `applied` and schedules a save.
+- `startSave` and `OfflineReplica.save` write both rows. Held bytes count in `UnsavedWrites`, but must not make `isBacklogged` refuse the entry that would release them.
+- Two replicas at one index may now differ, so whatever compares them must compare at equal marks.
+- `import` chooses the end before `StagedVerdicts.choose`, since held pieces stage and commit parts too. `ExportProof` already knows which copies are complete.
+
+**2. Blocks and settling.** New `LocalConvoys`, `Block`, `ConvoyLog`. Owns `ProposalBatcher`, `LeaderRunner`, `GroupContext` and `LoopGroupContext`.
+
+- `ProposalBatcher.startShare(block, groups)` notes an offset, and `decideQuietly` does not seal until the share is over. So bound a block's bytes by `SizeLimits.fullBytes`. An empty share must still make an entry: `start` turns an empty round into `confirm`.
+- `ConvoyLog` tells the convoy of each commit. It calls back in order, once the shares ahead are settled and `Replica.release` has run. That delays `confirm` too, and so every `answer` and `afterCommit`, with no change in their callers.
+  Keep `appendToApplyLater`: the release may then wait for `applyCommitted`.
+- A round's room is taken until it settles. That cannot deadlock, since a group that has yet to log the lowest unsettled block has only settled ones in flight.
+- The open block is the only state that loops share. Close it, and post it to the loops, under one lock, so that they get blocks in order. Close the next when the shards have written the last.
+- Rules 2, 10 and 12 are here, with marks for idle groups, the timer for giving up, and the back-off.
+
+**3. Ends.** New `ConvoyEnds`, one for a node. Owns `GroupStateMachine`, `LocalGroups`, the messages, `Leadership`, `StateMachine`, `RaftLeader`, `ConfigChanger`, `GroupRemoval` and `InjectedStalls`.
+
+- `GroupStateMachine.lead` wraps its `TermLog`. If the replica holds shares, it waits for END before `replica.save` and the `LeaderRunner`. Letters wait in `early` meanwhile, as they do now. `follow` gives up.
+- `handle` answers `AskConvoy` before it looks for a runner, or two new leaders would wait for each other. It gives up first if this node leads that convoy. "Nothing known" goes through `confirmLeadership`.
+- `ConvoyEnds` asks once for all the groups that its node leads, so 300 groups cost 1,500 questions and not 90,000. It asks again until it can forget.
+- `Leadership` needs a way for one group to take a new term. `RaftLeader.stepDownAbruptly` is near it, but the same node should stand again at once.
+- `ConfigChanger.step` asks the state machine before it changes members or moves the leadership, which drains. `GroupRemoval.ask` waits for the records. The slack rule reads `RaftLeader`'s followers.
+- While a stall is injected nothing is fused, so the fault hook and the demo still make true partials. A test of this piece must be able to stall one group *inside* a convoy too.
+
+**4. Fusing.** New `FusedTransaction`, which is the `Joint`, and `FusedParts`. Owns `Coordinator`, `TransactionTable`, `CutGate`, `LedgerShard`, `CollectionLeader`, `PartTable`, `LockManager`, `LivePart`, `CollectionReplica` and `CommitHistory`.
+
+- It branches off in the last arm of `Coordinator.submit`, so every rule of names comes first. A request about a name whose joint is open waits, and is then served afresh. That concerns every caller of `TransactionTable.ofName` and `ofId`, also in `LedgerRecordLoader`, `OrphanResolver` and `PartialsHandler`.
+- Split `LockManager.consider` into a verdict and its effects, and `PartTable.commit` into the writes and the receipt. Both ways then use one copy. The prototype's `isUnhindered` and `commitLoose` are second copies, and must not be taken over.
+- Start with no fusing for repairs, ranges, timers, drops, whole-collection checks, provisional checks that would wait, parts over 4 KiB, or a collection that has revoked parts or a waiting drop. An older waiter for a key hinders a joint, or joints would starve it.
+- A staged `add` can be revoked between a joint's check and its commit, so the commit must still pass `overtakeRivals`, within the share. `LivePart.isRevocable` is false for a joint's part. A drop, and a range or whole-collection lock that comes later, must see its reservation.
+- `TentativeValues.hasCommitted` goes by the replica's revision, so a held write stays provisional with no change.
+- The joint is listed only if `CutGate.allowsCommit`, and RESUME advances those that waited. `CutGate.pause` awaits the listed ones, `closed` includes them, and each raises `CollectionTracker`'s revisions.
+- The row is written through `LedgerShard.record`, so the feed has it. The answer goes through `proposals.answer`, and never through `context.reply`, as today's early answer in `WaitingCallers` does.
+- It counts the transactions that go each way. Every checker fails if either was rare.
+
+**5. Who leads, and how fast.** Owns `Gathering`, `LeaderPlacer`, `HomeAssigner`, `Shunning`, `TurnScheduler`, `LoopLoad`, `SyncPace`, `InputBeat` and the clients' `NodeChooser`. It needs only `form` and `drain`.
+
+- One planner in the directory gives a convoy's groups one home, on the quietest machine, with a deputy. A node forms a convoy of the groups that it is home to, leads, and has the same voters in.
+- The leader's loops run free, with no timers. Followers outside the fastest three take their entries in bulk.
+- The deputy keeps its filters and code warm, which is the likely cure for the four slow seconds.
+
+### The order
+
+1. The forms, the interfaces and `ConvoyEnd`, in one commit.
+2. All five at once. Pieces 2 and 3 can test against a joint that only writes a key, and piece 4 against a `Convoy` on one thread.
+3. Pieces 1, 2 and 3 together in the simulator, with that joint, and with the models' `BUG_` flags as planted bugs. Elect and stall single groups, since faults of whole nodes seldom leave a block in part.
+4. Piece 4 joins. Then the torture, backups, `export`, a rolling upgrade, and the test that drops unsynced writes.
+5. Measure the list and the extra hop against the prototype. Only then turn gathering on.
+6. Afterwards, by the bottleneck: opaque blocks for followers, and less work on the leader's loops.
