@@ -247,6 +247,17 @@ final class Importer {
         }
     }
 
+    /// Whoever knows the file, or sees one batch's name, can work out the others and use them elsewhere.
+    private static void requireOwn(Fate fate, String collection) {
+        if (fate.attempts().stream()
+                .map(attempt -> attempt.getCollectionsList())
+                .anyMatch(touched -> !touched.isEmpty() && !touched.contains(collection))) {
+            throw new IllegalStateException(fate.name() + " names a batch of this import into " + collection
+                    + ", and was used in another collection. To load all its rows under new names, add --again with a"
+                    + " label that nobody can guess, and --overwrite");
+        }
+    }
+
     private static boolean wasUndone(Fate fate) {
         return fate.attempts().stream().anyMatch(attempt -> attempt.getReason() == Reason.UNDONE);
     }
@@ -258,6 +269,7 @@ final class Importer {
         String trouble = "an earlier run's attempt is still pending";
         do {
             Optional<Fate> fate = landfall.fate(name);
+            fate.ifPresent(known -> requireOwn(known, collection));
             if (fate.filter(Fate::landed).isPresent()) {
                 return Landing.EARLIER;
             }
