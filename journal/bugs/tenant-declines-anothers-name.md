@@ -18,4 +18,12 @@ And `token create` stops if the default would narrow what the last token of that
 
 **Left.** A token without the new claim keeps every ID until it is replaced, and nodes of an earlier build ignore the claim. A tenant that is told another's bare UUID in advance can take it. Any token can still learn that an ID exists.
 
-**Tests.** Two in `SecureClusterTest`.
+**What a tester found in that.** Each needed a default token and one more feature.
+
+| Case | What happened | Fix |
+| --- | --- | --- |
+| A function gives up or throws after two reads, under a UUIDv4 or a name that another token began | 403 in place of "sold out". The reads are confirmed under `NAME/check-RANDOM`, which was neither a UUID nor a used name | That ID belongs to whoever its name does. Freeing every ID with that ending was shorter, but an application may number its cheques so |
+| A plain `decline` of a name that another token began | It took effect, and answered 403, since a reason without collections is only for the ID's owner | The node gives the decline the collections of the name's attempts |
+| Another tenant submits the name of an import's batch | An administrator's `import` loaded nothing, said that an earlier run had, and exited with 0. The digest is no secret: it follows from the file, and every loaded key shows it | `import` stops if a batch's name was used in another collection. Other names would have made a resumed import of an earlier release load twice |
+
+**Tests.** Four in `SecureClusterTest`.

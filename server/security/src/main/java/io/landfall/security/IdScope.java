@@ -9,6 +9,9 @@ public sealed interface IdScope {
     IdScope ANY = new Prefix("");
     IdScope OWN = new Own();
 
+    /// A pattern for what a client puts behind a name, for the transaction that confirms its function's reads.
+    String CHECK_OF_READS = "/check-\\p{XDigit}{16}";
+
     boolean covers(String id, List<Grant> grants);
 
     /// These and no others.
@@ -31,10 +34,10 @@ public sealed interface IdScope {
         private static final String RANDOM_UUID =
                 "\\p{XDigit}{8}-\\p{XDigit}{4}-[47]\\p{XDigit}{3}-\\p{XDigit}{4}-\\p{XDigit}{12}";
 
-        /// Nobody can guess these before they are used, so they need no owner: a random UUID, and the names that
-        /// `landfall import` makes from one or from its file's digest.
-        private static final Pattern UNGUESSABLE = Pattern.compile(
-                "(?:(?:clear-import-)?" + RANDOM_UUID + "|(?:ttl-)?import-\\p{XDigit}{16}-[^~]+)(?:~.*)?");
+        /// These need no owner. Nobody can guess a random UUID, and `landfall import` notices if the name that it
+        /// makes from its file's digest has been taken.
+        private static final Pattern OWNERLESS = Pattern.compile("(?:(?:clear-import-)?" + RANDOM_UUID + "(?:"
+                + CHECK_OF_READS + ")?|(?:ttl-)?import-\\p{XDigit}{16}-[^~]+)(?:~.*)?");
 
         @Override
         public boolean covers(String id, List<Grant> grants) {
@@ -43,7 +46,7 @@ public sealed interface IdScope {
                     return true;
                 }
             }
-            return UNGUESSABLE.matcher(id).matches();
+            return OWNERLESS.matcher(id).matches();
         }
     }
 }
