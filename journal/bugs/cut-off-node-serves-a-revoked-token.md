@@ -22,5 +22,6 @@ The node that took it goes on honouring it. Dropping it was weighed, but a node 
 **Cost.** A secured cluster has no `local` reads while its directory has no majority. `export` still reads a stopped node's folder. A revocation takes one more question to the directory and one more flush.
 
 **Left.** A whole cell that neither the directory nor the command reaches goes on serving its groups. Ending that is the first option above. A node that is cut off still gives its metrics and overview, which an operator needs just then.
+A tester looked at both with a revoked token, half a minute into a cut. They had the collections' names, and no key or ID of a later transaction: such a node leads nothing, so it learns nothing new.
 
 **Tests.** Four scenes in `RevocationTest`, one in `RevokeTest`, and `PermissionsTest.aNodeWithAnOldListOfRevocationsShowsNoLocalCopyAndStillTakesBookings`.

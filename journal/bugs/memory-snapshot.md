@@ -22,6 +22,9 @@ A thread that polled it would leave a gap in which the node could vote. The chec
 
 **What it does not cover.** Frames that had been read when the snapshot was taken are handled a second time, as they were the first.
 
+**Ordinary events.** A tester checked the offsets against Linux's header, and the mapping against its driver. A reviewer of QEMU's patch reported that its counter rises at every live migration too, since QEMU cannot tell the two apart. Waking a saved machine raises it by design.
+That costs a restart and no data. With files for devices and under load, five changes of `disruption_marker` stopped no node, five changes of the counter in turn needed only restarts, and five at once needed `resume`. All 1,750 confirmed transactions were there.
+
 ## Peers cannot tell
 
 Take two histories. In the first, nodes 0, 1 and 2 are killed just after the snapshot, and nothing is written. In the second they confirm a write, and node 2 is restored. Nodes 2, 3 and 4 hold the same bits in both, and hear the same from then on.
