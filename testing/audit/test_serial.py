@@ -34,7 +34,8 @@ def record_of(submits, **orders):
     for id, start, end, *shares in submits:
         parts = [{"collection": name, **share} for name, share in zip("ab", shares) if share]
         answers = [said(id, part) for part in parts]
-        kind = "COMMITTED" if all(answer["state"] == "LANDED" for answer in answers) else "PARTIAL"
+        wrote = any(id in order for order in orders.values())
+        kind = "COMMITTED" if all(answer["state"] == "LANDED" for answer in answers) else "PARTIAL" if wrote else "LOST"
         lines.append(call("submit", {"id": id, "parts": parts}, {"id": id, "outcome": kind, "parts": answers}, start, end))
         for part in parts:
             writes[id, part["collection"]] = [
@@ -98,6 +99,11 @@ class SerialOrder(unittest.TestCase):
             self.assertTrue(any(check(overtaken_beside(PUT, 8))))
             self.assertTrue(any(check(overtaken_beside(saw(0), 8))))
             self.assertTrue(any(check(overtaken_beside(PUT_ANOTHER, 11))))
+
+    def test_a_check_makes_a_partial_only_if_its_transaction_landed(self):
+        submits = [("victim", 0, 20, PUT, PUT), ("rival", 11, 12, PUT_ANOTHER, saw(0))]
+        self.assertFalse(any(partials_need_a_rival(record_of(submits, a=["victim", "rival"], b=[]))))
+        self.assertTrue(any(partials_need_a_rival(record_of(submits, a=["victim"], b=[]))))
 
 
 if __name__ == "__main__":

@@ -88,7 +88,8 @@ class Rivals:
                     self.users[part["collection"], key].append((tx, use, revision))
 
     def overtook(self, victim, sent, said):
-        """Whether the part is said to be overtaken, and a rival for that key can have committed after its hold."""
+        """Whether the part is said to be overtaken, and a rival for that key can have committed after its hold.
+        The rival of a partial must not have been lost."""
         collection, key = self.record.collections[sent["collection"]], said.get("key", WHOLE)
         own, since = uses(sent).get(key), victim.sent + hold_of(victim) * 0.999
         if said.get("reason") != "OVERTAKEN" or not own or victim.known < since:
@@ -97,4 +98,5 @@ class Rivals:
         harmless = own if own == "check" or (own, key) == ("add", WHOLE) else None
         return any(collection.at_least(since) < revision <= collection.at_most(victim.known) if revision
                    else since <= tx.known and tx.sent <= victim.known
-                   for tx, use, revision in self.users[collection.name, key] if tx is not victim and use != harmless)
+                   for tx, use, revision in self.users[collection.name, key]
+                   if tx is not victim and use != harmless and (victim.kind, tx.kind) != ("PARTIAL", "LOST"))

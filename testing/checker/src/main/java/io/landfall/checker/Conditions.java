@@ -6,16 +6,21 @@ package io.landfall.checker;
 ///     transaction with that hold may be partial
 /// @param trueClocks no node's clock ran faster than the history's, so a hold lasts at least as long as it says
 /// @param retention an operator set one, so IDs may expire and changes be pruned
-public record Conditions(boolean onlyCrashes, boolean trueClocks, boolean retention) {
+/// @param upgrade the cluster began at an earlier version, in which a check overtakes even if its transaction is lost
+public record Conditions(boolean onlyCrashes, boolean trueClocks, boolean retention, boolean upgrade) {
     public static final Conditions ONLY_CRASHES = new Conditions(true, true);
     public static final Conditions ANY_FAULTS = new Conditions(false, true);
     public static final Conditions ANY_FAULTS_AND_SKEWED_CLOCKS = new Conditions(false, false);
 
     public Conditions(boolean onlyCrashes, boolean trueClocks) {
-        this(onlyCrashes, trueClocks, false);
+        this(onlyCrashes, trueClocks, false, false);
     }
 
     public Conditions withRetention(boolean set) {
-        return new Conditions(onlyCrashes, trueClocks, set);
+        return new Conditions(onlyCrashes, trueClocks, set, upgrade);
+    }
+
+    public Conditions withUpgrade(boolean made) {
+        return new Conditions(onlyCrashes, trueClocks, retention, made);
     }
 }

@@ -27,6 +27,7 @@ public final class HistoryFile {
             header.addProperty("only_crashes", history.conditions().onlyCrashes());
             header.addProperty("true_clocks", history.conditions().trueClocks());
             header.addProperty("retention", history.conditions().retention());
+            header.addProperty("upgrade", history.conditions().upgrade());
             header.addProperty("healed", history.healedNanos());
             out.append(header.toString()).append('\n');
             for (History.Note note : history.notes()) {
@@ -82,7 +83,8 @@ public final class HistoryFile {
             var history = History.builder(new Conditions(
                     header.get("only_crashes").getAsBoolean(),
                     header.get("true_clocks").getAsBoolean(),
-                    header.has("retention") && header.get("retention").getAsBoolean()));
+                    header.has("retention") && header.get("retention").getAsBoolean(),
+                    header.has("upgrade") && header.get("upgrade").getAsBoolean()));
             history.healed(header.get("healed").getAsLong());
             return history;
         } catch (RuntimeException e) {

@@ -33,6 +33,7 @@ class SerialOrderTest {
 
     private final Map<String, Sent> sent = new LinkedHashMap<>();
     private final Map<String, List<String>> orders = new LinkedHashMap<>();
+    private Conditions conditions = Conditions.ANY_FAULTS;
 
     @Test
     void writeSkewIsFound() {
@@ -137,6 +138,10 @@ class SerialOrderTest {
 
         assertThat(examples("partials-need-rival")).anyMatch(example -> example.contains("victim"));
         assertThat(examples("true-refusals")).anyMatch(example -> example.startsWith("victim"));
+
+        conditions = conditions.withUpgrade(true);
+        assertThat(examples("partials-need-rival")).isEmpty();
+        assertThat(examples("true-refusals")).noneMatch(example -> example.startsWith("victim"));
     }
 
     @Test
@@ -194,7 +199,7 @@ class SerialOrderTest {
     }
 
     private List<String> examples(String promise) {
-        var history = History.builder(Conditions.ANY_FAULTS);
+        var history = History.builder(conditions);
         sent.values()
                 .forEach(each -> history.add(new Operation(
                         0,
