@@ -42,8 +42,17 @@ A late transaction that used to end partial at once now stays pending for as lon
 
 **What is left.** In three cases nobody can tell the collection of the loss, and the rival counts as landed, which is safe for the serial order:
 
-- Its outcome has expired. The collection asks twice a second, so it must be cut off from the shard for longer than the retention. Keeping every loss until all its collections have asked would cost each ordinary loss a round.
+- Its outcome has expired. The retention counts from the time in its name, so an old name expires as soon as it is lost, and the collection, which asks twice a second, races the deletion of its row. Keeping every loss until all its collections have asked would cost each ordinary loss a round.
 - A collection remembers 4 MiB of pairs of a part and an undecided rival, which is 3,500 to 25,000. Making the next check wait for room would bring the rings back.
 - The cluster is exported meanwhile. A contested part then lands only if its own outcome says so, since the copy may lag.
 
 **Tests.** `ContestTest` has the collection's side, `CoordinatorTest` the other, and `LostRivalTest` and `LateCommitTest` whole nodes. The checker and `ProtocolFuzzTest` no longer accept a lost rival as the reason for a partial.
+
+## A ring under two coordinators
+
+A tester found by reading that a part remembered a FINISH for *any* later request. Suppose that a successor's INQUIRE finds a write only staged, and a deposed coordinator's COMMIT then lands it, and its FINISH reaches the contested part.
+The successor's RESTAGE of that part was then never answered, so it asked no other part again, and never learned that the transaction had landed. Two such transactions that contest each other waited until somebody looked one up, and no cut could be taken meanwhile.
+The model missed it because it has no coordinators: there, whatever is true can be told.
+
+A RESTAGE now clears that memory, so the part yields. The successor freezes the others, hears of the write, and sends its own FINISH. Having the shard PEEK at every question about a landing would do too, at the price of more messages and a new rule.
+`ContestTest` has the collection's side. We did not play the whole ring: `OrderSearchTest` now draws rings too, but its coordinators never overlap.

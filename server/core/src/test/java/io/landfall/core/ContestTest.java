@@ -110,6 +110,22 @@ class ContestTest {
         assertThat(rivals.partState(WRITER)).isEqualTo(LANDED);
     }
 
+    /// A successor that restages has heard of no write, so it tells nobody of the landing. If it were kept waiting, a
+    /// rival in the same state would wait for it in turn.
+    @Test
+    void aSuccessorsRestageIsAnsweredAfterADeposedCoordinatorsFinish() {
+        commitCheck(2);
+        rivals.step(Verb.COMMIT, WRITER);
+        rivals.step(Verb.FINISH, WRITER);
+        rig.answers.clear();
+        rig.receive(new ToCollection.Step(Verb.RESTAGE, ticket(WRITER), 1L << 32));
+        assertThat(rig.answers).containsExactly(new ToLedger.Yielded(ticket(WRITER), rig.group(), KEY));
+
+        rivals.step(Verb.FINISH, WRITER);
+        hear(2, true);
+        assertThat(rivals.partState(WRITER)).isEqualTo(LANDED);
+    }
+
     @Test
     void itsCoordinatorIsToldOnlyOnceTheYieldIsInTheLog() {
         commitCheck(2);
