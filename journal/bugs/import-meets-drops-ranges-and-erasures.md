@@ -10,6 +10,7 @@
 | A revoked part landed beside a rival that wrote in its range, or the other way round | `OfflineRivals` compared only keys | It compares ranges with writes, as `RangeLocks` does |
 | Closed partials kept erased or forgotten actions in an export | A stopped replica runs no sweep | `OfflineShard.finishSweeps` runs the same steps on the scratch store. The horizon of partials is now saved, since its entry may be behind the saved rows |
 | `export` threw on any log that had a horizon of partials (new) | That entry starts a sweep, and the stopped replica had no rows to give it | Such work is ignored until the end |
+| A drop that was only staged was imported as committed, and its collection kept its keys (a tester, later) | Its part has no action that a client can see, so it was landed as a check | The export does not offer that part, so its transaction is lost. To honour it instead would delete keys for a call that had never returned |
 
 **A wrong guess.** The first reading was that an export loses a staged part's range checks and range deletes. It has the whole body, and a range is turned into deletes of its keys before the part is staged. Only the judge was at fault.
 

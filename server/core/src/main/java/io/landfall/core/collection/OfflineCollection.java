@@ -3,6 +3,7 @@ package io.landfall.core.collection;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.model.Action;
+import io.landfall.core.model.InternalKeys;
 import io.landfall.core.model.KeyState;
 import io.landfall.core.model.Part;
 import io.landfall.core.model.PartState;
@@ -92,6 +93,15 @@ public final class OfflineCollection extends OfflineReplica<CollectionReplica> {
                         open.getValue().header(),
                         open.getValue().body(),
                         open.getValue().revoked()))
+                .toList();
+    }
+
+    /// Those of [#openParts] that an import can land. It keeps a collection whose drop is only staged, since that
+    /// was never confirmed, so the drop's transaction must be lost.
+    public List<Open> importableParts() {
+        return openParts().stream()
+                .filter(open -> Part.decode(open.body).touches().stream()
+                        .noneMatch(touch -> touch.key().equals(InternalKeys.DROPPED)))
                 .toList();
     }
 
