@@ -17,6 +17,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.PushbackInputStream;
 import java.io.UncheckedIOException;
+import java.net.SocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
@@ -138,8 +139,16 @@ public final class Credentials {
         }
         // The address is the path of a URI, which cannot hold an IPv6 address's brackets as they are.
         String path = address.replace("%", "%25").replace("[", "%5B").replace("]", "%5D");
-        NettyChannelBuilder builder =
-                NettyChannelBuilder.forTarget("dns:///" + path, channel.get()).proxyDetector(target -> null);
+        return withHeaders(
+                NettyChannelBuilder.forTarget("dns:///" + path, channel.get()).proxyDetector(target -> null));
+    }
+
+    /** Asks no name server. The node's certificate must still be for the host in {@code address}. */
+    NettyChannelBuilder channelTo(String address, SocketAddress at) {
+        return withHeaders(NettyChannelBuilder.forAddress(at, channel.get()).overrideAuthority(address));
+    }
+
+    private NettyChannelBuilder withHeaders(NettyChannelBuilder builder) {
         if (headers.isEmpty()) {
             return builder;
         }

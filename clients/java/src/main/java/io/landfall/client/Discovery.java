@@ -46,7 +46,7 @@ final class Discovery {
     private Map<Integer, ClusterNodes.Node> nodes = Map.of();
 
     private final Map<Integer, ClusterNodes.Node> opened = new HashMap<>();
-    private String founding = "";
+    private volatile String founding = "";
     private int catalogVersion;
     private long shortestTripNanos = Long.MAX_VALUE;
     private String nearestZone = "";
@@ -59,6 +59,11 @@ final class Discovery {
     /** For a ping to repeat. */
     int digest() {
         return digest;
+    }
+
+    /** Empty until a node has told it. */
+    String founding() {
+        return founding;
     }
 
     synchronized void learn(ClusterNodes news) {

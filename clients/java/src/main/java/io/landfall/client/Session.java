@@ -1,8 +1,10 @@
 package io.landfall.client;
 
+import com.google.common.base.Throwables;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ClientStreamTracer;
+import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -14,7 +16,10 @@ import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
 import io.landfall.api.Answers;
 import io.landfall.api.LandfallGrpc;
 import io.landfall.api.SlowTransfers;
+import java.net.SocketAddress;
+import java.net.UnknownHostException;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** One connection and the one gRPC stream on it. It is used, and calls its listener, on its event loop alone. */
 final class Session {
@@ -29,6 +34,9 @@ final class Session {
 
         /** There is room to send again. */
         void onReady();
+
+        /** The name could not be looked up. Comes just before {@link #onBroken}. */
+        void onUnknownHost();
 
         void onBroken(String why);
 
@@ -50,9 +58,14 @@ final class Session {
     private final ClientCall<byte[], Answers> stream;
     private boolean closed;
 
-    Session(String address, Credentials credentials, EventLoop loop, Listener listener) {
-        channel = credentials
-                .channelTo(address)
+    /** @param lastAt where to connect in place of looking the name up. A refusal there may be a stranger's. */
+    Session(
+            String address,
+            @Nullable SocketAddress lastAt,
+            Credentials credentials,
+            EventLoop loop,
+            Listener listener) {
+        channel = (lastAt == null ? credentials.channelTo(address) : credentials.channelTo(address, lastAt))
                 .eventLoopGroup(loop)
                 .channelType(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
                 .directExecutor()
@@ -84,7 +97,10 @@ final class Session {
 
                     @Override
                     public void onClose(Status status, Metadata trailers) {
-                        Optional<String> refusal = Credentials.refusalIn(status);
+                        if (isUnknownHost(status)) {
+                            later(listener::onUnknownHost);
+                        }
+                        Optional<String> refusal = lastAt == null ? Credentials.refusalIn(status) : Optional.empty();
                         later(() -> refusal.ifPresentOrElse(
                                 listener::onRefused, () -> listener.onBroken(describe(status))));
                     }
@@ -111,6 +127,17 @@ final class Session {
             return String.valueOf(status.getCause().getMessage());
         }
         return status.getDescription() != null ? status.getDescription() : "the node ended the session";
+    }
+
+    private static boolean isUnknownHost(Status status) {
+        Throwable cause = status.getCause();
+        return cause != null && Throwables.getRootCause(cause) instanceof UnknownHostException;
+    }
+
+    /** Known once something has been answered. */
+    @Nullable
+    SocketAddress remoteAddress() {
+        return stream.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR);
     }
 
     boolean isReady() {

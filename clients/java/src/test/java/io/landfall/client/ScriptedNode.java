@@ -1,7 +1,11 @@
 package io.landfall.client;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.grpc.Metadata;
 import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
@@ -9,6 +13,7 @@ import io.landfall.api.Answer;
 import io.landfall.api.Answers;
 import io.landfall.api.Call;
 import io.landfall.api.Calls;
+import io.landfall.api.ClusterHeader;
 import io.landfall.api.Failure;
 import io.landfall.api.LandfallGrpc;
 import io.landfall.api.Route;
@@ -18,11 +23,18 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 
 /** Answers as a test says, to reach what a real cluster does only by chance. Real ones are in system-tests. */
 final class ScriptedNode extends LandfallGrpc.LandfallImplBase implements AutoCloseable {
+    private static final Metadata.Key<String> CLUSTER =
+            Metadata.Key.of(ClusterHeader.NAME, Metadata.ASCII_STRING_MARSHALLER);
+
+    /** The cluster that each session asked for, or an empty string. */
+    final List<String> meantFor = new CopyOnWriteArrayList<>();
+
     /** Without pings. */
     final List<Call> calls = new CopyOnWriteArrayList<>();
 
@@ -53,6 +65,14 @@ final class ScriptedNode extends LandfallGrpc.LandfallImplBase implements AutoCl
         try {
             server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                     .addService(this)
+                    .intercept(new ServerInterceptor() {
+                        @Override
+                        public <Q, A> ServerCall.Listener<Q> interceptCall(
+                                ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
+                            meantFor.add(Objects.requireNonNullElse(headers.get(CLUSTER), ""));
+                            return next.startCall(call, headers);
+                        }
+                    })
                     .build()
                     .start();
         } catch (IOException e) {
