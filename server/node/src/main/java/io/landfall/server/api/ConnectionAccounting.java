@@ -11,7 +11,6 @@ import com.linecorp.armeria.server.DecoratingHttpServiceFunction;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.ServiceRequestContext;
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.landfall.server.budget.FairScheduler;
 import io.landfall.server.budget.MemoryBudget;
 import io.landfall.server.budget.MemoryBudget.Use;
@@ -24,13 +23,13 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadEventLoop;
 import io.netty.util.AttributeKey;
-import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 
@@ -39,6 +38,7 @@ import java.util.function.LongSupplier;
 final class ConnectionAccounting implements DecoratingHttpServiceFunction {
     /// @param address where it comes from, without the port
     /// @param number tells it from others, also from those of other nodes if it is lucky
+    /// @param isSpare see [ConnectionPlaces]
     record Connection(
             Channel channel,
             String address,
@@ -46,7 +46,8 @@ final class ConnectionAccounting implements DecoratingHttpServiceFunction {
             int client,
             AtomicInteger exchanges,
             UnreadInput unread,
-            Standing standing) {}
+            Standing standing,
+            AtomicBoolean isSpare) {}
 
     /// Armeria's context, log and streams for one request, without its headers.
     static final int EXCHANGE_BYTES = 4 << 10;
@@ -70,7 +71,7 @@ final class ConnectionAccounting implements DecoratingHttpServiceFunction {
     private static final int GRACE_SECONDS = 2;
 
     private final MemoryBudget budget;
-    private final int connectionBytes;
+    private final ConnectionPlaces places;
     private final Map<EventLoop, FairScheduler> schedulers = new ConcurrentHashMap<>();
     private final Map<EventLoop, FairScheduler> strangers = new ConcurrentHashMap<>();
     private final boolean tls;
@@ -83,21 +84,18 @@ final class ConnectionAccounting implements DecoratingHttpServiceFunction {
         this.budget = budget;
         this.tls = tls;
         this.beatNanos = beatNanos;
-        connectionBytes = CONNECTION_BYTES * (tls ? 3 : 1);
+        places = new ConnectionPlaces(budget, CONNECTION_BYTES * (tls ? 3 : 1));
     }
 
     /// Call last, so that it wraps everything else.
     void addTo(ServerBuilder server) {
         server.decorator(this)
+                .maxNumConnections(places.mostSockets())
                 .childChannelPipelineCustomizer(pipeline -> accept(pipeline.channel()))
                 .childChannelOption(ChannelOption.ALLOCATOR, BUFFERS)
                 .childChannelOption(
                         ChannelOption.RECVBUF_ALLOCATOR,
                         new AdaptiveRecvByteBufAllocator(512, 2048, READ_BYTES).maxMessagesPerRead(1));
-        // A node that cannot open a file for its log or its store has to stop.
-        if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system) {
-            server.maxNumConnections(Math.clamp(system.getMaxFileDescriptorCount() / 2, 1, Integer.MAX_VALUE));
-        }
     }
 
     static Connection of(ServiceRequestContext context) {
@@ -150,10 +148,10 @@ final class ConnectionAccounting implements DecoratingHttpServiceFunction {
                 channel.eventLoop(), thread -> new InputBeat((SingleThreadEventLoop) thread, beatNanos));
         channel.pipeline()
                 .addFirst(beat, turns, unread, new TransportBacklog(channel, budget, client, exchanges, unread));
-        channel.attr(CONNECTION).set(new Connection(channel, address, number, client, exchanges, unread, standing));
-        if (budget.tryCharge(client, Use.CONNECTIONS, connectionBytes)) {
-            channel.closeFuture().addListener(_ -> budget.add(client, Use.CONNECTIONS, -connectionBytes));
-        } else {
+        Connection connection =
+                new Connection(channel, address, number, client, exchanges, unread, standing, new AtomicBoolean());
+        channel.attr(CONNECTION).set(connection);
+        if (!places.seat(connection)) {
             channel.eventLoop().execute(() -> {
                 var _ = channel.close();
             });
@@ -182,7 +180,7 @@ final class ConnectionAccounting implements DecoratingHttpServiceFunction {
         Connection connection = of(context);
         long bytes = heapBytes(request);
         boolean tooDeep = !context.sessionProtocol().isMultiplex() && connection.exchanges.get() >= MOST_PIPELINED;
-        if (tooDeep || !budget.tryCharge(connection.client, Use.CONNECTIONS, bytes)) {
+        if (tooDeep || !tryCharge(connection, context.path(), bytes)) {
             discardBody(request);
             disconnect(connection.channel);
             return HttpResponse.of(HttpStatus.SERVICE_UNAVAILABLE);
@@ -193,6 +191,13 @@ final class ConnectionAccounting implements DecoratingHttpServiceFunction {
             budget.add(connection.client, Use.CONNECTIONS, -bytes);
         });
         return route.serve(context, request);
+    }
+
+    /// A probe may come from the same address as a crowd, so it may use that address's reserve.
+    private boolean tryCharge(Connection connection, String path, long bytes) {
+        return ConnectionPlaces.isForOperators(path)
+                ? budget.tryChargeAdmitted(connection.client, Use.CONNECTIONS, bytes)
+                : places.servesClients(connection) && budget.tryCharge(connection.client, Use.CONNECTIONS, bytes);
     }
 
     static long heapBytes(HttpRequest request) {
