@@ -32,8 +32,11 @@ final class OpenExchange implements UnreadInput.Behind {
     /// Bytes that have been received and not yet decoded.
     final Reservation input;
 
-    /// The decoded request, and then its answer. For a stream, one page after another.
+    /// The decoded request, and then its answer.
     final Reservation call;
+
+    /// For a stream, one page after another.
+    final Reservation page;
 
     private final UnreadInput unread;
     private final ScheduledExecutorService thread;
@@ -68,6 +71,7 @@ final class OpenExchange implements UnreadInput.Behind {
                 ? Reservation.admitted(budget, client, Use.SESSIONS)
                 : new Reservation(budget, client, Use.SMALL_CALLS, Use.UPLOADS);
         call = Reservation.forCall(budget, client);
+        page = new Reservation(budget, client, Use.SMALL_CALLS, Use.STREAMS);
         this.unread = unread;
         this.thread = thread;
         this.patience = patience;
@@ -151,7 +155,15 @@ final class OpenExchange implements UnreadInput.Behind {
 
     /// An answer that was charged for as objects has been encoded. The socket will take a copy of it.
     void sending(int encodedBytes) {
-        var _ = call.tryResize(2L * encodedBytes);
+        sending(call, encodedBytes);
+    }
+
+    void sendingPage(int encodedBytes) {
+        sending(page, encodedBytes);
+    }
+
+    private void sending(Reservation memory, int encodedBytes) {
+        var _ = memory.tryResize(2L * encodedBytes);
         awaitReader();
     }
 
@@ -197,6 +209,7 @@ final class OpenExchange implements UnreadInput.Behind {
         setBehind(false);
         input.close();
         call.close();
+        page.close();
         whenClosed.run();
         if (readerCheck != null) {
             readerCheck.cancel(false);

@@ -10,6 +10,7 @@ import io.landfall.api.ClusterChangesResponse;
 import io.landfall.api.PartialFeedRequest;
 import io.landfall.api.PartialFeedResponse;
 import io.landfall.server.common.ApiException;
+import io.landfall.server.common.RequestLimits;
 import java.util.List;
 
 /// A reader's place in a stream, as the unary request for its next page. No node keeps anything else for a stream,
@@ -24,7 +25,11 @@ sealed interface StreamPosition {
     /// The unary method that gives a page.
     String method();
 
-    Message request();
+    /// @param mostEntries lowers the reader's own limit, and never raises it
+    Message request(int mostEntries);
+
+    /// What the limit counts.
+    int entries(Message page);
 
     StreamPosition after(Message page);
 
@@ -50,10 +55,26 @@ sealed interface StreamPosition {
         };
     }
 
+    private static int lowered(int asked, int byDefault, int most) {
+        return most < (asked == 0 ? byDefault : asked) ? most : asked;
+    }
+
     record Changes(ChangesRequest request) implements StreamPosition {
         @Override
         public String method() {
             return "Changes";
+        }
+
+        @Override
+        public Message request(int mostEntries) {
+            return request.toBuilder()
+                    .setLimit(lowered(request.getLimit(), RequestLimits.DEFAULT_PAGE, mostEntries))
+                    .build();
+        }
+
+        @Override
+        public int entries(Message page) {
+            return ((ChangesResponse) page).getChangesCount();
         }
 
         @Override
@@ -94,6 +115,18 @@ sealed interface StreamPosition {
         }
 
         @Override
+        public Message request(int mostEntries) {
+            return request.toBuilder()
+                    .setLimit(lowered(request.getLimit(), RequestLimits.DEFAULT_PARTIALS_PAGE, mostEntries))
+                    .build();
+        }
+
+        @Override
+        public int entries(Message page) {
+            return ((PartialFeedResponse) page).getEventsCount();
+        }
+
+        @Override
         public StreamPosition after(Message page) {
             String cursor = ((PartialFeedResponse) page).getCursor();
             return new Partials(
@@ -118,6 +151,18 @@ sealed interface StreamPosition {
         @Override
         public String method() {
             return "ClusterChanges";
+        }
+
+        @Override
+        public Message request(int mostEntries) {
+            return request.toBuilder()
+                    .setLimit(lowered(request.getLimit(), RequestLimits.DEFAULT_PAGE, mostEntries))
+                    .build();
+        }
+
+        @Override
+        public int entries(Message page) {
+            return ((ClusterChangesResponse) page).getEventsCount();
         }
 
         @Override

@@ -30,6 +30,7 @@ final class StreamPump {
     private final OpenExchange exchange;
     private final RequestHeaders headers;
     private final Sink sink;
+    private final PageSizer sizer = new PageSizer();
     private boolean begun;
     private boolean ended;
 
@@ -61,9 +62,9 @@ final class StreamPump {
 
     void follow(StreamPosition feed) {
         if (!exchange.requester.isGone()) {
-            var _ = methods.invoke(feed.method(), feed.request(), headers, exchange.requester, 0)
+            var _ = methods.invoke(feed.method(), feed.request(sizer.mostEntries()), headers, exchange.requester, 0)
                     .thenAccept(found -> {
-                        Message page = Failures.unlessNoRoom(found, exchange.call);
+                        Message page = Failures.unlessNoRoom(found, exchange.page);
                         long bytes = DecodedSizes.ofAnswer(found);
                         context.eventLoop().execute(() -> receive(feed, page, bytes));
                     });
@@ -77,9 +78,10 @@ final class StreamPump {
         if (!(page instanceof Failure failure)) {
             begun = true;
             StreamPosition next = feed.after(page);
+            int entries = feed.entries(page);
             var _ = admission
                     .encode(context, DecodedSizes.ofAnswer(page), () -> sink.encode(feed, page))
-                    .thenAcceptAsync(encoded -> send(encoded, next), context.eventLoop());
+                    .thenAcceptAsync(encoded -> send(encoded, entries, next), context.eventLoop());
         } else if (begun && failure.getCode() == Status.Code.RESOURCE_EXHAUSTED.value()) {
             followOnceThereIsRoom(feed, bytes);
         } else {
@@ -90,7 +92,7 @@ final class StreamPump {
     /// Reading a page again only to drop it would keep the store's threads busy for nothing.
     private void followOnceThereIsRoom(StreamPosition feed, long bytes) {
         Runnable look = () -> {
-            if (exchange.requester.isGone() || exchange.call.tryResize(bytes)) {
+            if (exchange.requester.isGone() || exchange.page.tryResize(bytes)) {
                 follow(feed);
             } else {
                 followOnceThereIsRoom(feed, bytes);
@@ -99,16 +101,19 @@ final class StreamPump {
         var _ = context.eventLoop().schedule(look, RETRY_MILLIS, TimeUnit.MILLISECONDS);
     }
 
-    private void send(byte[] page, StreamPosition next) {
+    private void send(byte[] page, int entries, StreamPosition next) {
         if (ended) {
             return;
         }
-        exchange.sending(page.length);
+        int bytes = page.length;
+        long sentNanos = System.nanoTime();
+        exchange.sendingPage(bytes);
         sink.send(
                 page,
                 () -> exchange.afterWrite(() -> {
                     exchange.readerCaughtUp();
-                    var _ = exchange.call.tryResize(0);
+                    sizer.taken(entries, bytes, sentNanos, System.nanoTime());
+                    var _ = exchange.page.tryResize(0);
                     follow(next);
                 }));
     }

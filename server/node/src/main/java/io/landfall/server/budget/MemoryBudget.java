@@ -30,7 +30,9 @@ public final class MemoryBudget implements MemoryAccount {
         UPLOADS,
         SMALL_CALLS,
         /// Requests, parts and answers of more than [#BULK_BYTES].
-        BULK_CALLS
+        BULK_CALLS,
+        /// Such pages of followed streams. A slow reader holds one all the time, where a call soon gives it back.
+        STREAMS
     }
 
     /// Work that occupies more than this is *bulk*. It waits behind small work, and has a smaller share.
@@ -112,7 +114,7 @@ public final class MemoryBudget implements MemoryAccount {
     }
 
     private boolean hasRoom(int client, Use use, long bytes, int heldPerFreeByte) {
-        // All but small calls may hold only half of what they leave free, so that together they leave a fifth.
+        // All but small calls may hold only half of what they leave free, so that together they leave an eighth.
         long ofTenant = byTenant.get(tenantIndex(client, use));
         long held = ofTenant * (use == Use.SMALL_CALLS ? 1 : 2) + byConnection.get(connectionIndex(client, use)) / 2;
         if (use == Use.SMALL_CALLS) {
