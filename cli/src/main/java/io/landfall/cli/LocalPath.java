@@ -8,8 +8,9 @@ import picocli.CommandLine.TypeConversionException;
 
 /// Reads every file and folder that a command is given. A URL would otherwise name a local folder such as `./s3:`.
 final class LocalPath implements ITypeConverter<Path> {
-    /// One slash is enough, since a program that has taken a URL for a path has dropped the other.
-    private static final Pattern URL = Pattern.compile("\\s*([A-Za-z][A-Za-z0-9+._-]*):/");
+    /// One slash is enough, since a program that has taken a URL for a path has dropped the other. So this
+    /// also covers `user@host:/folder`, and `sftp:host:/folder`.
+    private static final Pattern URL = Pattern.compile("\\s*([^/:]+):([^/]*:)?/");
 
     /// The message has only the scheme, since the rest may hold a password.
     @Override

@@ -49,6 +49,14 @@ class LocalPathTest {
         assertThat(new LocalPath().convert(name)).isEqualTo(Path.of(name));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"user@host:/backups", "192.0.2.1:/export", "sftp:user:hidden@host:/backups"})
+    void aFolderOfAnotherMachineIsRefusedToo(String name) {
+        assertThatThrownBy(() -> new LocalPath().convert(name))
+                .hasMessageContaining("only local files")
+                .hasMessageNotContaining("hidden");
+    }
+
     private static void assertRefused(CommandLine command, String... arguments) {
         assertThatThrownBy(() -> command.parseArgs(arguments), "%s %s", command.getCommandName(), List.of(arguments))
                 .hasMessageContaining("nosuchstore://... is a URL")
