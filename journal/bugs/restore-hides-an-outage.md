@@ -28,4 +28,10 @@ Adding to the older chain would have been wrong, since a restore reads the later
 
 **What is left.** A dead shard's outcomes since its last copy, about a second's worth, are nowhere. The restore says which shards those are.
 
+**Open: a transaction that never closes.** A tester held up COMMITs to one collection, killed the cluster, and restored its following backup. The restore listed 130 transactions. Up to 14 more had been confirmed at least 4 s before the kill, and were neither restored nor listed. The four that were examined were atomic, and retryable.
+An atomic commit is answered once its parts are staged, but its shard records the outcome only when each has landed, and a backup copies only recorded outcomes. A collection that loses its majority leaves the transactions of that moment so, and their shards go on answering, so the restore names none.
+
+No fix was built. A backup would have to save each shard's open tickets that may have been decided, and the restore list them as undone and perhaps confirmed. That needs a new step of the backup, a new record in its files, and a later save that withdraws a ticket which was then lost.
+Feeding the early commit to the ledger's feed would be simpler, but costs each atomic transaction another entry. Reading the healthy collections' changes would miss a transaction with no part there.
+
 `OutageBackupTest` has the scenes, with real threads over a simulated cluster.

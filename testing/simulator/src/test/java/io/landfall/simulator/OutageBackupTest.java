@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.landfall.api.BackupRequest;
 import io.landfall.api.BackupResponse;
+import io.landfall.api.Outcome;
 import io.landfall.api.Reason;
 import io.landfall.api.Retention;
 import io.landfall.backup.Backup;
@@ -152,6 +153,32 @@ class OutageBackupTest {
                 .satisfiesExactly(
                         first -> assertThat(first).contains("the directory ends early"),
                         second -> assertThat(second).contains("of ledger/0 ends early"));
+    }
+
+    /// See "A restore does not list an atomic commit that one of its collections never finished" among the known
+    /// issues.
+    @Test
+    void knownIssueAnAtomicCommitThatStaysOpenIsUndoneUnlisted() {
+        old.access.create("stock");
+        old.setFaults("stalls { step: COMMIT collection: 'stock' }");
+        String put = Scene.put("k", 1, "");
+        String parts = Scene.part("money", put) + Scene.part("stock", put);
+        Outcome told =
+                old.call("submit { id: 'open' atomic: true " + parts + " }").getOutcome();
+        assertThat(told.getOutcome()).isEqualTo(Outcome.Kind.COMMITTED);
+        old.commit("closed", "money");
+        old.pass(10);
+        old.access.beforeStep = step -> {
+            if (step.getTakeCut()) {
+                throw new SimulatedAccess.Killed();
+            }
+        };
+        assertThatThrownBy(() -> old.backUp(folder)).isInstanceOf(SimulatedAccess.Killed.class);
+
+        List<String> undone = restored.restore(folder, new Target.Latest());
+
+        assertThat(undone).contains("closed");
+        assertThatThrownBy(() -> assertThat(undone).contains("open")).isInstanceOf(AssertionError.class);
     }
 
     /// The other backup is a process, since a lock on a file is held by a whole JVM.
