@@ -15,10 +15,11 @@
 | Is it final at once? | The key may have come from a stale read in another collection | The coordinator first waits for all checks, as for a failed add |
 | A lapse that adds to a key with adds | Cancelling them, as the first fix did, so that two keys that add to each other would not stay for ever. Keeping the counter's timer: the lapse does not know it, so the counter's leader would have to rewrite the part | It is an add that cannot apply: the key stays, a metric rises, and it is tried again. Keys in a circle do stay, but that loses nothing, and shows |
 
-**Two holes that a tester found in it,** both by reading.
+**Three flaws that a tester found in it,** all by reading.
 
 - A lapse waived all its touches, its adds among them. With `sum` set to give 2 back, a lapse that added 1 to `sum` made it permanent. Now only its deletes are waived.
 - The guard looked at the latest holder only. Behind a staged reservation and a staged cancellation, a careless put saw no adds, and was staged. If the cancellation was then lost, the put ended the reservation. Walking all holders would make a hot key's line quadratic. Instead no write goes behind a holder with other adds, waiver or not (`OrderedCommitsTest`).
+- The guard counted adds to a dropped collection, which no read shows and no put can repeat. So such a key could not be extended, and a key that owed nothing was refused. The leader kept one digest of all the adds, and now keeps one of each, with its collection.
 
 **Could the server spare 0.2.0's clients?** The tester looked again. Their `confirm` is a check of the key's revision and a delete. Those are the very bytes of `if tx.read(hold): tx.delete(hold)`, which is the likeliest way to lose an amount by mistake. So no rule can tell the two apart. A check shows that the value was read, and not that the expiry was seen. Their `release` could be recognized, since it makes the key's own adds, but a program that cannot confirm must be upgraded anyway.
 

@@ -69,6 +69,20 @@ class ExpiryGuardTest {
     }
 
     @Test
+    void addsToADroppedCollectionAreNeitherGuardedNorToBeRepeated() {
+        String credit = "on_expiry { key: 'credit' delta: 5 }";
+        scene.commit(part("a", put("hold", 2, GIVES_BACK + credit) + put("other", 2, GIVES_BACK)));
+        assertThat(scene.call("drop_collection { name: 'b' }").hasCollection()).isTrue();
+        scene.pass(3);
+
+        assertRefused(scene.submit(part("a", DELETE)));
+        scene.commit(part("a", put("hold", 3, "ttl { seconds: 90 } " + credit) + put("other", 3, "")));
+
+        scene.pass(100);
+        assertThat(scene.keys("a")).containsExactly("credit=5", "other=3");
+    }
+
+    @Test
     void rowsThatAreLongerThanALeaderLoadsAreGuardedToo() {
         String farAway = expiry(60, "b", "x".repeat(900), 2);
         String text = "actions { put { key: 'hold' text: '" + "y".repeat(9000) + "' " + GIVES_BACK + " } }";

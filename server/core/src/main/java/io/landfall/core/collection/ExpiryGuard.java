@@ -1,8 +1,14 @@
 package io.landfall.core.collection;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.landfall.core.model.DatedTimer;
+import io.landfall.core.model.RangeDigest;
+import io.landfall.core.model.Timer;
 import io.landfall.core.runtime.GroupContext;
 import io.landfall.core.wire.ClusterVersion;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// Keeps a write from cancelling what a key's expiry would give back, unless its part has an [ExpiryWaiver] for
@@ -10,7 +16,20 @@ import org.jspecify.annotations.Nullable;
 ///
 /// Only a new part is judged. From then on its locks keep the key as it is, or it is overtaken.
 final class ExpiryGuard {
+    /// Stands for one add, whose key may be long.
+    record AddDigest(int collection, long keyHash, long delta) {
+        private static AddDigest of(Timer.Add add) {
+            return new AddDigest(add.collection(), RangeDigest.hash(add.key().array(), 1), add.delta());
+        }
+    }
+
     private ExpiryGuard() {}
+
+    static List<AddDigest> digests(@Nullable DatedTimer expiry) {
+        return expiry == null
+                ? List.of()
+                : expiry.timer().adds().stream().map(AddDigest::of).toList();
+    }
 
     /// Whether a staged writer of the key may yet give it adds, or end those that it has.
     ///
@@ -37,15 +56,23 @@ final class ExpiryGuard {
         return wouldCancel(write, write.lock.addsOnExpiry, context) && !write.part.waivesExpiryOf(write.lock.key);
     }
 
-    private static boolean wouldCancel(LockRequest write, long adds, GroupContext context) {
-        return adds != 0
-                && write.touch.writes()
-                && write.part.isNew()
-                && adds != addsOf(write)
-                && context.clusterVersion() >= ClusterVersion.EXPIRY_GUARD;
+    private static boolean wouldCancel(LockRequest write, List<AddDigest> adds, GroupContext context) {
+        if (adds.isEmpty()
+                || !write.touch.writes()
+                || !write.part.isNew()
+                || context.clusterVersion() < ClusterVersion.EXPIRY_GUARD) {
+            return false;
+        }
+        Set<AddDigest> owed = owed(adds, context);
+        return !owed.isEmpty() && !owed.equals(owed(addsOf(write), context));
     }
 
-    private static long addsOf(LockRequest write) {
-        return write.part.timerOf(write.lock.key) instanceof DatedTimer timer ? timer.addsDigest() : 0;
+    /// An add to a dropped collection will not be made, and no read shows it.
+    private static Set<AddDigest> owed(List<AddDigest> adds, GroupContext context) {
+        return adds.stream().filter(add -> !context.isDropped(add.collection)).collect(toSet());
+    }
+
+    private static List<AddDigest> addsOf(LockRequest write) {
+        return digests(write.part.timerOf(write.lock.key));
     }
 }

@@ -41,16 +41,6 @@ public record DatedTimer(long deadlineMillis, Timer timer) {
         return bytes;
     }
 
-    /// Stands for its adds, in any order. It is 0 only if there are none.
-    public long addsDigest() {
-        long sum = 0;
-        for (Timer.Add add : timer.adds()) {
-            Encoder whole = new Encoder().number(add.collection()).bytes(add.key());
-            sum += RangeDigest.hash(whole.signed(add.delta()).toArray(), 1);
-        }
-        return timer.adds().isEmpty() ? 0 : sum | 1;
-    }
-
     public void write(Encoder out) {
         timer.write(out.number(deadlineMillis));
     }
