@@ -241,7 +241,8 @@ class ClientTest {
     void aWriteThatComesAfterItsFunctionHasFinishedFails() {
         List<Draft> leaked = new ArrayList<>();
         landfall.transact(unique("late"), tx -> leaked.add(tx.put(first, "early", 1)));
-        assertThatThrownBy(() -> leaked.getFirst().put(first, "late", 1)).hasMessageContaining("would never be sent");
+        assertThatThrownBy(() -> leaked.getFirst().put(first, "late", 1))
+                .hasMessageContaining("is no part of its transaction");
     }
 
     @Test
