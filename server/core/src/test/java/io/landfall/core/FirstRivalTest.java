@@ -54,4 +54,12 @@ class FirstRivalTest {
 
         assertThat(rivals.partState(1)).isEqualTo(PartState.absent());
     }
+
+    @Test
+    void theFirstPendOfAShardIsRefusedIfAnInquiryHasShutItOut() {
+        rivals.step(Verb.INQUIRE, 1);
+        rivals.pend(1, put(KEY, 1));
+
+        assertThat(rivals.partState(1)).isInstanceOf(PartState.Refused.class);
+    }
 }

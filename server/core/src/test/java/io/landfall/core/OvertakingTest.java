@@ -61,6 +61,16 @@ class OvertakingTest {
     }
 
     @Test
+    void theFirstCheckOfTheWholeCollectionOvertakesAWriterThatWasRevokedBeforeIt() {
+        pend(VICTIM, PUT);
+        pend(2, PUT);
+        step(Verb.CANCEL, 2);
+        land(3, new Part(0, PUT_ANOTHER.touches()));
+        step(Verb.COMMIT, VICTIM);
+        assertOvertaken(VICTIM, Bytes.EMPTY);
+    }
+
+    @Test
     void anOvertakenPartIsNotStagedAgain() {
         pend(VICTIM, PUT);
         land(2, CHECK);
