@@ -48,6 +48,10 @@ The other positions:
 | A dropped collection's namesake | Starts above the old revisions, so an old cursor is `OUT_OF_RANGE` |
 | A restored cluster | Has a new ID |
 
+A tester then found one cursor that a namesake took: `orders:0@…`, from before the first change. A program that took it, scanned some keys, and followed only after a drop and a new creation kept those keys in silence.
+The node had read 0 as "the first change". It now does so only if there is no cursor, and the clients send a cursor of revision 0 as it is, which a node of an earlier version refuses.
+Two errors also still told followers to go on from a bare revision.
+
 **What is left.** A copy of all of a cluster's folders has the same ID. If both go on, nothing in a cursor tells them apart. And a node of an earlier version still serves a bare revision.
 
 **Test.** `ChangeCursorsTest`, `StreamsTest.aRevisionWithoutItsCluster…`, `ConformanceTest.aFollowerResumes…`, and each client's test of a replaced cluster.

@@ -82,6 +82,19 @@ class ChangeCursorsTest {
     }
 
     @Test
+    void soIsOneFromBeforeItsFirstChangeButNotTheNamesakesOwn() {
+        assertThat(scene.call("drop_collection { name: 'a' }").hasFailure()).isFalse();
+        assertThat(scene.call("create_collection { name: 'a' }").hasFailure()).isFalse();
+        String ofPage = from("a", "").getChanges().getCursor();
+        String ofScan = scene.call("scan { collection: 'a' }").getScan().getCursor();
+        scene.commit(part("a", put("new", 1, "")));
+
+        assertRefused(from("a", "a:0@" + first.getCluster()), Status.Code.OUT_OF_RANGE, "current cursor");
+        assertThat(from("a", ofPage).getChanges().getChangesCount()).isEqualTo(1);
+        assertThat(from("a", ofScan).getChanges().getChangesCount()).isEqualTo(1);
+    }
+
+    @Test
     void aCursorOfPartialsThatNamesNoClusterIsRefused() {
         assertRefused(scene.call("partial_feed { cursor: 'AQ' }"), Status.Code.INVALID_ARGUMENT, "which cluster");
     }
