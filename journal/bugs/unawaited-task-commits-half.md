@@ -21,7 +21,7 @@ The rule knows nothing of loops, so it covers uvloop, timers, threads, a pool's 
 
 ### What a tester found
 
-Of 20 small programs, one committed half and eight correct ones failed.
+Of 20 small programs, one committed half and nine correct ones failed.
 
 | Program | Cause | Fix |
 | --- | --- | --- |
