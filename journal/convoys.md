@@ -7,6 +7,7 @@ the booking is answered when all those entries have committed. That is one round
 
 The models changed the first design a good deal. It has [no anchor, manifest or fence](#the-candidates) any more, and a block is
 [a list](#blocks-across-loops). They also showed [one case](#when-a-group-has-no-majority) in which a convoy is less available than two rounds, and which no rule removes.
+[A review](#the-review) then changed some rules, and planned piece 5. **Where it differs from the rest, build what it says.**
 
 ## The problem, and how we know
 
@@ -147,6 +148,7 @@ A power cut that damages three members of one group does it too. If that group n
 
 So a convoy should keep some slack: **it runs only while the same nodes have running members of all its groups.** The leader gives up as soon as they differ, and starts the next convoy without the odd group.
 That leaves the faults that come together, or within the time that it takes to notice the first. This rule is not modelled. The case belongs in the known issues from the day that convoys are on.
+The review found this slack too little, and [replaced it](#the-stop-and-the-promises).
 
 ## The holes that were found
 
@@ -320,11 +322,7 @@ interface ConvoyLeader {
 - The row is written through `LedgerShard.record`, so the feed has it. The answer goes through `proposals.answer`, and never through `context.reply`, as today's early answer in `WaitingCallers` does.
 - It counts the transactions that go each way. Every checker fails if either was rare.
 
-**5. Who leads, and how fast.** Owns `Gathering`, `LeaderPlacer`, `HomeAssigner`, `Shunning`, `TurnScheduler`, `LoopLoad`, `SyncPace`, `InputBeat` and the clients' `NodeChooser`. It needs only `form` and `drain`.
-
-- One planner in the directory gives a convoy's groups one home, on the quietest machine, with a deputy. A node forms a convoy of the groups that it is home to, leads, and has the same voters in.
-- The leader's loops run free, with no timers. Followers outside the fastest three take their entries in bulk.
-- The deputy keeps its filters and code warm, which is the likely cure for the four slow seconds.
+**5. Who leads, and how fast.** It needs only `form` and `drain`. [The review](#piece-5-who-leads-and-how-fast) has its plan.
 
 ### The order
 
@@ -334,3 +332,78 @@ interface ConvoyLeader {
 4. Piece 4 joins. Then the torture, backups, `export`, a rolling upgrade, and the test that drops unsynced writes.
 5. Measure the list and the extra hop against the prototype. Only then turn gathering on.
 6. Afterwards, by the bottleneck: opaque blocks for followers, and less work on the leader's loops.
+
+## The review
+
+A second engineer read this entry against the code of `9dba5fcf`. **All that follows is reasoned, and not modelled or run.** Its thresholds are first guesses. It found no wrong answer or lost write in rules 1 to 20.
+
+### The stop, and the promises
+
+A group stops when it holds a share, the roster's term is over, no group with a leader has an end, and some group of the roster has no majority. That one need share no transaction with it.
+Under load nearly every busy group holds a share, the shards too. So all the cell's bookings stop, and so do cuts and backups.
+
+**No promise allows that.** [P32](../docs/promises.md) excuses only the keys of an atomic transaction, which its caller chose, and P142 says that other keys are served. P15 breaks too.
+
+**The faults need not come together.** Let two nodes be down for an hour. The other three run every group, so the slack above is met. The leader then finds a damaged row, and restarts itself without that group before an END commits.
+That one fault takes both the leader and the group's majority. Nor is damage needed: a rebooted node counts again group by group, so whole nodes can also leave some groups with a majority and some without.
+
+| Remedy | Verdict |
+| --- | --- |
+| The same five voters, and one log on each node | Not enough. If one of three survivors has a block, it may have been answered. Or another majority may elect a leader without it, in one group. The nodes would have to agree on the end, and copy the block: a second consensus under Raft |
+| Lock only the keys that are held | An answered joint has its revision, so no later write can be numbered without leaving empty revisions. The plain decisions behind it are in doubt too. And ordinary keys would still have no hold |
+| Fuse only atomic transactions | Still stops other keys, and gains nothing by default |
+| **Keep a voter to spare** | **Recommended.** It leaves a smaller case, which stays a known issue against those rows |
+
+21. A convoy runs only while **four nodes count in every one of its groups:** confirmed, caught up and not stalled. After any one fault every group then has a majority, and the convoy ends.
+    The stop now takes three bad members of one group, two of which fail before a convoy can end, as in a power cut that reveals damage. The price is two rounds while two nodes are down.
+22. An operator can **give a group up for good.** The end is then the longest run of blocks that lack only such groups' shares, and those groups never serve again. Without this, one dead collection ends a cluster whose other collections go on today.
+    A count cannot show whose share is lacking, so **SHARES must identify its block's groups.** Settle that, and model this rule, before the bytes are frozen.
+
+### Further holes
+
+| Where | What goes wrong | Rule, and piece |
+| --- | --- | --- |
+| Cells of six to nine | `ReplicaBalancer.level` gives groups different fives, so hardly any booking lies within one roster | Such a cell stays spread, until placement keeps the busy groups on one five. 5 |
+| Replacing a voter | Groups move eight at a time, so their voters differ for as long as that takes | Spread meanwhile. 5 |
+| Drains and drops | Under load a group always has a record, so rule 17 never lets it move or be removed | A drop or a new placement drains the convoy, and the next leaves that group out. 2 |
+| A dead group | Its record pins the others' voters, though today they "serve and move" | After a minute, a group that has its end may leave a draining node. That gives up what `BUG_MOVES_AT_ITS_OWN_END` guards, for a dead group only. 3 |
+| Many collections | Every group logs and saves the whole roster: 10,000 groups make 100 million items. Each new collection needs a new convoy | Take the shards and the 512 busiest, and add newcomers at most every 10 s. Save the roster apart from the mark. 1, 2 |
+| Slow lookups | One part waits for its store while the others hold keys that nothing revokes. No timer covers a joint that is not yet listed | Load all parts before any reserves. Release a joint that is not listed within 100 ms. 4 |
+| Adds and contests | `overtakeRivals` may take several entries, which a share cannot. It also logs a contest under a ticket, which a joint lacks | A revocation that is due stops fusing, and waits until no joint has keys in that collection. A joint then never overtakes or contests. 4 |
+| Ranges and drops | `lockWholeFromNowOn` finds writers in `PartTable.live`, and a drop waits for `open`. `wound` and `reportOverdue` write to a holder's ticket | A joint's part is in `live` and `open`, has its range requests, and is skipped by those two. 4 |
+| Tentative reads | `writeAhead` shows any staged holder, against rule 3. A release logs nothing, so it wakes no waiter | Exclude joints there, and call `proposals.request` on release. 4 |
+| Turns | `letIn` ends the caller's turn, so a joint that falls back would have lost its place | End it at the commit. 4 |
+| Expiry | A part with no timer can still cancel a key's adds. Building a part with one already logs the clock | Both tests of `ExpiryGuard` are in the verdict. Exclude timers before `PartTable.add`. 4 |
+| Erasure | The row `held` has values that no sweep sees | Safe only if the save before a sweep rewrites that row, or deletes it once empty. Test it with a discarded share. 1 |
+| Upgrades | JOIN is not the only new form | Piece 5's row and report wait for `CONVOYS` too, and cells stay spread until then. Probes keep their bytes. 5 |
+
+Backups showed no further hole. They read applied rows, and a cut's last report goes through `proposals.answer`, so it waits for its blocks. For rule 12, `LeadershipTransfer.endTerm` already steps down and stands again.
+
+### Piece 5: who leads, and how fast
+
+Today's code works against a convoy in four ways:
+
+- `Elections.stagger`, `ProgressTracker.fittest` and `ConfigChanger.deputy` each hash the group, so a lost leader's groups scatter.
+- `RaftWorker.takeHandover` lets five busy groups a second leave each loop. So 320 on four loops take 16 s, in which few bookings can fuse.
+- The directory weighs every 5 s and wants a reason four times, its `Condition` has no steal, and shunning for steal begins only at 35%. So a leader that loses a third of its CPU may stay.
+- Load is counted in messages, and a joint sends none. A full leader would look idle.
+
+Build it in this order. Steps 1 to 3 need no convoy.
+
+1. **One order for each cell.** A new catalog row, `Lead`, has the cell's nodes, best first, and whether it is gathered. It is overwritten, and `Groups.Placement` carries it.
+   In a gathered cell it replaces the homes and those three hashes. The first sound node leads, and the next is the deputy, with no word from the directory. The third leads the directory, so that one death does not take both.
+2. **`NodeHealth` and `Evacuation`** replace `Shunning`, `LeaderFitness.handOverIfUnfit`, and the deputy, warming up and back-off in `ConfigChanger`.
+   A node is sick if it has stalled, or most peers accuse it while its loops have room. Steal and load never make it so. Keep the limit of two, one fixed rest, and `mustStepDown`. P85 and its page change with this.
+3. **`LeaderPlan`,** a pure function, replaces `LeaderPlacer`, `Gathering`, `LeaderNodes`, `HomeAssigner`, `LeaderBalancer`, `LaneLoad` and `NodeSpeeds`. It orders nodes by preferred zone, and then by cores less steal.
+   A spread cell still needs even lanes, and many one-loop nodes still gather by role. Reports gain cores, steal, the busiest loop, parts in place of messages, and the share of transactions that could fuse.
+   A gathered leader reports each second. It loses its place once the deputy has had a quarter more capacity for 2 s, and then not again for 30 s.
+4. **Gather only if it pays:** rule 21 holds, the cell has five nodes with two loops or more, no group is moving, and nine transactions in ten could fuse. With several cells they seldom can.
+   Spread once that fails, or the busiest loop is over 70% for 2 s. Gather again after a minute, doubled at each spreading, as `Gathering` does. A leader that cannot form a convoy for 5 s spreads by the homes, which needs no directory.
+5. **Move a convoy whole:** `drain`, hand over all its groups at once, outside `takeHandover`, and `form` when they have arrived or 250 ms have passed. SIGTERM does the same.
+   `Elections.meet` lets the longest log go first, so the deputy will lose some groups. Their winners hand them on at once.
+6. **Pace.** While a node leads a convoy, `LoopLoad.beatShare` is 0, `SyncPace` drops its floor of 1 ms, and `TurnScheduler.request` wakes the loop's own worker. Delete `LedgerPace`.
+   The last two nodes of the order take the prototype's beat of 4 ms, but only while they lead nothing and the first three are sound. So the deputy is never in bulk.
+7. **Clients.** `NodeChooser` needs no change, since any node forwards. But the prototype ran with four streams to the leader, and Java's default is one. Open more as a link fills.
+8. **Warm the deputy** last. Profile the four slow seconds first, since cold code and caches are only a guess.
+
+Test `LeaderPlan` as a function: constant load must reach no moves. In the simulator, kill the leader and expect one node to lead all its groups, also without the directory.
