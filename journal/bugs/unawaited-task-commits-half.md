@@ -45,6 +45,9 @@ With 100 tasks, a heap of a million lists and a very busy machine, one run of 2 
 
 The first three rows are within that machine's noise. The last two are full collections: one call's young collection ages the cycles of all that run beside it.
 
+A second tester found that the waiting call kept the loop's tasks even after they had ended. A task's result may have another call's `tx`, so that call waited too, and kept more tasks in turn.
+With 20 correct workers whose awaited tasks return such a helper, one careless function made 20 of their calls fail, and halved the rate over 6 s. `_kept_tasks.py` now lets each task go as it ends, and none failed.
+
 **What is left.** A task that the collector ends before the function returns, or on another thread's loop, is missed. Python reports that it was destroyed. Work that never runs, or has already failed, holds nothing. That is a coroutine which was neither awaited nor made a task, or a task that raised before it wrote. Python itself reports both.
 
 ## Node.js and Java

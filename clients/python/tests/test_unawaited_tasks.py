@@ -129,6 +129,38 @@ class TasksTest(unittest.IsolatedAsyncioTestCase):
             await self.landfall.transact("b", book)
         self.assertEqual(keys_submitted(self.node), [])
 
+    async def test_a_call_that_waits_for_a_holder_keeps_no_ended_task_of_another(self) -> None:
+        """Its result may have the other call's `tx`, which would then wait too, or fail."""
+        began, returned, free = asyncio.Event(), asyncio.Event(), asyncio.Event()
+        self.addCleanup(free.set)
+        stored: list[AsyncTx] = []
+
+        async def wait_until_free(*_: object) -> None:
+            await (free.wait() if asyncio.current_task() is careless else asyncio.sleep(0))
+
+        async def load(tx: AsyncTx) -> list[AsyncTx]:
+            began.set()
+            await returned.wait()
+            return [tx]
+
+        async def book(tx: AsyncTx) -> None:
+            await asyncio.create_task(load(tx))
+            tx.put("c", "order", 1)
+
+        async def store(tx: AsyncTx) -> None:
+            await began.wait()
+            stored.append(tx)
+            tx.put("c", "lane", 2)
+            returned.set()
+
+        with mock.patch("landfall._holders.sleep", wait_until_free):
+            careless = asyncio.create_task(self.landfall.transact("careless", store))
+            await self.landfall.transact("b", book)
+            free.set()
+            with self.assertRaisesRegex(RuntimeError, LEFT_BEHIND):
+                await careless
+        self.assertEqual(keys_submitted(self.node), ["order"])
+
     async def test_a_traceback_hides_no_task_that_shares_its_closure(self) -> None:
         async def book(tx: AsyncTx) -> None:
             async def later() -> None:

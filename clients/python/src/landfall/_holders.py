@@ -5,13 +5,13 @@ submitted only once `tx` has the references that it had before the function, and
 only how soon a run fails, and never what it commits. See journal/bugs/unawaited-task-commits-half.md.
 """
 
-import asyncio
 import gc
 import sys
 import weakref
 from time import monotonic
 from typing import Generic, TypeVar
 
+from landfall._kept_tasks import pending_tasks_kept
 from landfall._run import BaseTx
 from landfall._tracebacks import only_tracebacks_share
 from landfall._waiting import Mailboxes, sleep
@@ -38,16 +38,15 @@ class Holders(Generic[TxT]):
     async def require_none(self, mailboxes: Mailboxes, deadline: float) -> None:
         if not self._remain():
             return
-        # A loop keeps its tasks only weakly. A collection could end one that waits for a socket, before it has written.
-        _spared = _pending_tasks()
-        for seconds, generation in _STEPS:
-            if not self._remain():
-                break
-            await sleep(mailboxes, max(0, min(seconds, deadline - monotonic())))
-            if generation is not None and self._remain():
-                gc.collect(generation)
-            if generation == _OLDEST and self._remain() and only_tracebacks_share(self):
-                self._before = self._count()
+        with pending_tasks_kept():
+            for seconds, generation in _STEPS:
+                if not self._remain():
+                    break
+                await sleep(mailboxes, max(0, min(seconds, deadline - monotonic())))
+                if generation is not None and self._remain():
+                    gc.collect(generation)
+                if generation == _OLDEST and self._remain() and only_tracebacks_share(self):
+                    self._before = self._count()
         if self._remain():
             raise RuntimeError(
                 "The function returned while something still held its tx, so nothing was submitted."
@@ -66,10 +65,3 @@ class Holders(Generic[TxT]):
 
     def _count(self) -> int:
         return sys.getrefcount(self.tx) + weakref.getweakrefcount(self.tx)
-
-
-def _pending_tasks() -> object:
-    try:
-        return asyncio.all_tasks()
-    except RuntimeError:  # This thread runs no loop.
-        return None
