@@ -28,10 +28,19 @@ Adding to the older chain would have been wrong, since a restore reads the later
 
 **What is left.** A dead shard's outcomes since its last copy, about a second's worth, are nowhere. The restore says which shards those are.
 
-**Open: a transaction that never closes.** A tester held up COMMITs to one collection, killed the cluster, and restored its following backup. The restore listed 130 transactions. Up to 14 more had been confirmed at least 4 s before the kill, and were neither restored nor listed. The four that were examined were atomic, and retryable.
+**A transaction that never closes.** A tester held up COMMITs to one collection, killed the cluster, and restored its following backup. The restore listed 130 transactions. Up to 14 more had been confirmed at least 4 s before the kill, and were neither restored nor listed. The four that were examined were atomic, and retryable.
 An atomic commit is answered once its parts are staged, but its shard records the outcome only when each has landed, and a backup copies only recorded outcomes. A collection that loses its majority leaves the transactions of that moment so, and their shards go on answering, so the restore names none.
 
-No fix was built. A backup would have to save each shard's open tickets that may have been decided, and the restore list them as undone and perhaps confirmed. That needs a new step of the backup, a new record in its files, and a later save that withdraws a ticket which was then lost.
-Feeding the early commit to the ledger's feed would be simpler, but costs each atomic transaction another entry. Reading the healthy collections' changes would miss a transaction with no part there.
+| Option | Verdict |
+| --- | --- |
+| Put the early commit in the ledger's feed | It costs each atomic transaction another entry |
+| Read the healthy collections' changes | It misses a transaction with no part there |
+| Keep each shard's latest list of open tickets in the manifest | A resumed restore must load the same rows, and knows its backup only by a count of bytes. A list that is replaced breaks that |
+| **Append each open ticket once, and let its outcome withdraw it** | Built. A shard's errand asks for its open tickets, and then copies its feed. So a ticket's outcome always comes later in the chain, and one that had just closed is in that feed |
+
+A shard names the tickets for which COMMIT or CANCEL has been sent, and all that it has inherited, since a predecessor may have confirmed those. A booking does nothing for this. A healthy follower asks nothing, since a cut waits for such tickets.
+The restore's survey keeps the tickets that no outcome has followed. Each is listed as `PENDING`, and its ID is `UNDONE`, though the old cluster might yet have lost it. `RestoreCheck` therefore lets an ID that was listed as `PENDING`, and no other, be one that was later lost.
+
+The request is new between nodes, so a cluster at version 13 keeps the gap until its upgrade is finalized.
 
 `OutageBackupTest` has the scenes, with real threads over a simulated cluster.

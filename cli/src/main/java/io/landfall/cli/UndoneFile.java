@@ -24,6 +24,7 @@ final class UndoneFile implements Restore.UndoneList, AutoCloseable {
     private @Nullable BufferedWriter out;
     private @Nullable Path earlier;
     private long count;
+    private long pending;
     private long unnamed;
     private long lapses;
 
@@ -39,6 +40,7 @@ final class UndoneFile implements Restore.UndoneList, AutoCloseable {
         } else {
             write(RestoreOptions.asJson(undone));
             count++;
+            pending += undone.outcome() == LandedTransaction.Kind.PENDING ? 1 : 0;
         }
     }
 
@@ -55,6 +57,10 @@ final class UndoneFile implements Restore.UndoneList, AutoCloseable {
         return (count == 0
                         ? ""
                         : " Transactions that had landed after it, and are undone: " + count + ", listed in " + file)
+                + (pending == 0
+                        ? ""
+                        : "\nOf those, listed as PENDING since they were still open, and may or may not have been confirmed: "
+                                + pending)
                 + (unnamed == 0
                         ? ""
                         : "\nChanges that are undone, and whose names had expired before a backup copied them: "

@@ -66,7 +66,7 @@ class UndoneFileTest {
     private String restore(String... undone) throws IOException {
         try (UndoneFile list = new UndoneFile(file)) {
             for (String id : undone) {
-                list.add(new LandedTransaction(id, Instant.EPOCH, false, List.of("orders")));
+                list.add(new LandedTransaction(id, Instant.EPOCH, LandedTransaction.Kind.COMMITTED, List.of("orders")));
             }
             list.sync();
             return list.summary();

@@ -41,6 +41,7 @@ public final class RestoreCheck {
     private final History history;
     private final Facts facts;
     private final Set<String> undone;
+    private final Set<String> pending;
     private final Function<List<Call>, List<Answer>> restored;
     private final Findings findings;
     private final Consumer<String> count;
@@ -49,17 +50,20 @@ public final class RestoreCheck {
     private boolean anyExpired;
 
     /// @param undone the IDs that the restore listed
+    /// @param pending those of them that it listed as still open, which the old cluster may have lost afterwards
     /// @param restored answers the calls, in any order of its own. None may stay pending or unavailable
     /// @param count is told each notable case
     public RestoreCheck(
             History history,
             Set<String> undone,
+            Set<String> pending,
             Function<List<Call>, List<Answer>> restored,
             Findings findings,
             Consumer<String> count) {
         this.history = history;
         facts = new Facts(history);
         this.undone = undone;
+        this.pending = pending;
         this.restored = restored;
         this.findings = findings;
         this.count = count;
@@ -99,7 +103,7 @@ public final class RestoreCheck {
             findings.require(
                     now.getReason() == Reason.UNDONE
                             && now.getFate().getState() == Fate.State.LOST
-                            && told.getOutcome() != Outcome.Kind.LOST,
+                            && (told.getOutcome() != Outcome.Kind.LOST || pending.contains(dossier.id())),
                     "%s was listed as undone, and is %s",
                     told,
                     answer);

@@ -6,23 +6,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import io.landfall.api.BackupRequest;
 import io.landfall.api.BackupResponse;
+import io.landfall.api.Call;
 import io.landfall.api.Outcome;
 import io.landfall.api.Reason;
 import io.landfall.api.Retention;
 import io.landfall.backup.Backup;
 import io.landfall.backup.BackupFolder;
 import io.landfall.backup.ClusterAccess;
+import io.landfall.backup.Restore;
 import io.landfall.backup.RestorePlan;
+import io.landfall.backup.Soundness;
 import io.landfall.backup.Target;
 import io.landfall.core.directory.Catalog;
 import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.ClusterVersion;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -155,18 +161,162 @@ class OutageBackupTest {
                         second -> assertThat(second).contains("of ledger/0 ends early"));
     }
 
-    /// See "A restore does not list an atomic commit that one of its collections never finished" among the known
-    /// issues.
+    @ParameterizedTest
+    @ValueSource(strings = {"open", "open~2"})
+    void aConfirmedAtomicCommitThatStaysOpenIsListedOnceAndCannotLandAgain(String id) throws IOException {
+        confirmWithoutClosing(id);
+        old.commit("closed", "money");
+        failToBackUp();
+        failToBackUp();
+
+        assertThat(new BackupFolder(folder).chains().getLast().get().verify(_ -> {}))
+                .isEqualTo(Soundness.VERIFIED);
+        assertThat(restoreListing(new Target.Latest())).containsExactlyInAnyOrder(id + " PENDING", "closed COMMITTED");
+        assertThat(submitAtomic(id).getReason()).isEqualTo(Reason.UNDONE);
+        assertThat(submitAtomic("open").getOutcome()).isEqualTo(Outcome.Kind.LOST);
+        assertThat(restored.counter("stock")).isZero();
+        assertThat(restored.counter("money")).isEqualTo(1);
+    }
+
     @Test
-    void knownIssueAnAtomicCommitThatStaysOpenIsUndoneUnlisted() {
+    void aFollowerSavesEachOpenTicketOnce() {
+        var _ = follow();
+        await(() -> cuts.get() > 1);
+        List<String> paid = inTheWorld(() -> {
+            confirmWithoutClosing("open");
+            return payOutside(0);
+        });
+        AtomicInteger asked = new AtomicInteger();
+        int shard = Catalog.shardOf(Bytes.of("open"), SHARDS);
+        var _ = inTheWorld(() -> {
+            old.access.beforeStep = step -> asked.addAndGet(step.hasOpenFrom() && step.getGroup() == shard ? 1 : 0);
+            return true;
+        });
+        await(() -> saved().containsAll(paid) && asked.get() >= 4);
+        long bytes = new BackupFolder(folder).chains().getLast().get().bytes();
+        int before = asked.get();
+        await(() -> asked.get() >= before + 3);
+        kill();
+
+        assertThat(new BackupFolder(folder).chains().getLast().get().bytes()).isEqualTo(bytes);
+        assertThat(restoreListing(new Target.Latest())).containsOnlyOnce("open PENDING");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOpenTicketThatThenCommitsIsListedOnceAfterAnEarlierCut(boolean full) throws IOException {
+        long earlier = old.backUp(folder);
+        confirmWithoutClosing("open");
+        failToBackUp();
+        old.setFaults("");
+        old.pass(20);
+        var _ = full ? old.backUpInFull(folder) : old.backUp(folder);
+
+        assertThat(restoreListing(new Target.AtCut(earlier))).containsExactly("open COMMITTED");
+    }
+
+    @Test
+    void anOpenTicketThatThenCommitsIsKeptByALaterCut() throws IOException {
+        confirmWithoutClosing("open");
+        failToBackUp();
+        old.setFaults("");
+        old.pass(20);
+        old.backUp(folder);
+
+        assertThat(restoreListing(new Target.Latest())).isEmpty();
+        assertThat(restored.lookUp("open").getOutcome()).isEqualTo(Outcome.Kind.COMMITTED);
+        assertThat(restored.counter("stock")).isEqualTo(1);
+    }
+
+    /// A successor cannot tell whether its ticket was confirmed until every collection has answered.
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anInheritedTicketIsListedUntilItIsKnownToBeLost(boolean isLost) throws IOException {
+        old.access.create("stock");
+        long earlier = old.backUp(folder);
+        old.setFaults("stalls { step: PEND collection: 'stock' }");
+        send("timeout { seconds: 20 } " + atomic("open"));
+        old.cluster.members().forEach(each -> each.machine.losePower());
+        old.cluster.members().forEach(Host::start);
+        assertThat(old.world.runUntil(
+                        () -> old.cluster.running().size()
+                                == old.cluster.members().size(),
+                        Duration.ofMinutes(1)))
+                .isTrue();
+        old.setFaults("stalls { step: INQUIRE collection: 'stock' }");
+        old.pass(20);
+        failToBackUp();
+        if (isLost) {
+            old.setFaults("");
+            old.pass(20);
+            old.backUp(folder);
+        }
+
+        assertThat(restoreListing(new Target.AtCut(earlier))).isEqualTo(isLost ? List.of() : List.of("open PENDING"));
+        assertThat(restored.lookUp("open").getReason())
+                .isEqualTo(isLost ? old.lookUp("open").getReason() : Reason.UNDONE);
+    }
+
+    @Test
+    void aTransactionThatHasLandedInOneCollectionIsListedAndItsNameKeepsItsOtherLosses() {
         old.access.create("stock");
         old.setFaults("stalls { step: COMMIT collection: 'stock' }");
-        String put = Scene.put("k", 1, "");
-        String parts = Scene.part("money", put) + Scene.part("stock", put);
-        Outcome told =
-                old.call("submit { id: 'open' atomic: true " + parts + " }").getOutcome();
-        assertThat(told.getOutcome()).isEqualTo(Outcome.Kind.COMMITTED);
-        old.commit("closed", "money");
+        send(atomic("open").replace("atomic: true", ""));
+        assertThat(old.counter("money")).isEqualTo(2);
+        assertThat(old.add("open~2", "money").getReason()).isEqualTo(Reason.OTHER_ATTEMPT);
+        failToBackUp();
+
+        assertThat(restoreListing(new Target.Latest())).containsExactly("open PENDING");
+        assertThat(restored.counter("money")).isEqualTo(1);
+        assertThat(restored.lookUp("open").getReason()).isEqualTo(Reason.UNDONE);
+        assertThat(restored.lookUp("open").getFate().getNextId()).isEqualTo("open~3");
+    }
+
+    @Test
+    void noShardIsAskedForItsOpenTicketsBeforeTheUpgrade(@TempDir Path other) throws IOException {
+        try (BackupScene early = new BackupScene(3, SHARDS, ClusterVersion.FIRST)) {
+            early.access.create("money");
+            early.backUp(other);
+            early.commit("late", "money");
+            early.access.beforeStep = step -> {
+                if (step.getTakeCut() || step.hasOpenFrom()) {
+                    throw new SimulatedAccess.Killed();
+                }
+            };
+            assertThatThrownBy(() -> early.backUp(other)).isInstanceOf(SimulatedAccess.Killed.class);
+
+            assertThat(restored.restore(other, new Target.Latest())).containsExactly("late");
+            assertThatThrownBy(() -> early.newAccess()
+                            .step(BackupRequest.newBuilder().setGroup(1).setOpenFrom(ByteString.EMPTY)))
+                    .hasMessageContaining("copying open transactions");
+        }
+    }
+
+    /// Waits for no answer.
+    private void send(String submit) {
+        Call call = Scene.parse("submit { " + submit + " }", Call.class);
+        Host host = old.cluster.host(0);
+        host.machine.process().after(0, () -> host.nodeService().call(List.of(call), _ -> {}));
+        old.pass(2);
+    }
+
+    private void confirmWithoutClosing(String id) {
+        old.access.create("stock");
+        old.setFaults("stalls { step: COMMIT collection: 'stock' }");
+        assertThat(old.call("submit { " + atomic(id) + " }").getOutcome().getOutcome())
+                .isEqualTo(Outcome.Kind.COMMITTED);
+    }
+
+    private Outcome submitAtomic(String id) {
+        return restored.call("submit { " + atomic(id) + " }").getOutcome();
+    }
+
+    private static String atomic(String id) {
+        String add = "actions { add { key: 'n' delta: 1 } }";
+        return "id: '" + id + "' atomic: true " + Scene.part("money", add) + Scene.part("stock", add);
+    }
+
+    private void failToBackUp() {
         old.pass(10);
         old.access.beforeStep = step -> {
             if (step.getTakeCut()) {
@@ -174,11 +324,15 @@ class OutageBackupTest {
             }
         };
         assertThatThrownBy(() -> old.backUp(folder)).isInstanceOf(SimulatedAccess.Killed.class);
+        old.access.beforeStep = _ -> {};
+    }
 
-        List<String> undone = restored.restore(folder, new Target.Latest());
-
-        assertThat(undone).contains("closed");
-        assertThatThrownBy(() -> assertThat(undone).contains("open")).isInstanceOf(AssertionError.class);
+    /// Returns each ID that it lists, with its outcome.
+    private List<String> restoreListing(Target target) {
+        List<String> listed = new ArrayList<>();
+        RestorePlan plan = RestorePlan.choose(new BackupFolder(folder), target, SILENT);
+        var _ = Restore.run(restored.access, plan, SILENT, each -> listed.add(each.id() + " " + each.outcome()));
+        return listed;
     }
 
     /// The other backup is a process, since a lock on a file is held by a whole JVM.

@@ -171,6 +171,7 @@ final class Backups implements AutoCloseable {
                     new RestoreCheck(
                                     history,
                                     idsIn(listed),
+                                    Set.of(),
                                     calls -> answer(after, calls),
                                     findings,
                                     name -> run.count(name, 1))

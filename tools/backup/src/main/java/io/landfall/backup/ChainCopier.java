@@ -10,10 +10,15 @@ import io.landfall.core.model.Cut;
 import io.landfall.core.model.PartState;
 import io.landfall.core.model.TransactionOutcome;
 import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.ClusterVersion;
 import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
 import java.io.IOException;
+import java.util.HashSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -31,6 +36,9 @@ final class ChainCopier implements Standby.Copier, AutoCloseable {
     private final Reporter reporter;
     private final CopyPace pace;
     private final HistoryCheck history;
+
+    /// By shard, its open tickets as last copied, so that one which stays open is written only once.
+    private final Map<Integer, Set<Bytes>> openTickets = new ConcurrentHashMap<>();
 
     /// How many answers have replaced the catalog.
     private volatile long catalogsTaken;
@@ -60,6 +68,7 @@ final class ChainCopier implements Standby.Copier, AutoCloseable {
             copyCatalog();
         } else {
             copyRows(group);
+            copyOpenTickets(group);
             copyLog(group);
         }
     }
@@ -178,6 +187,39 @@ final class ChainCopier implements Standby.Copier, AutoCloseable {
         Manifest.Group group = group(number);
         synchronized (group) {
             copyLog(number, group);
+        }
+    }
+
+    /// A transaction can be confirmed, or have landed in part, long before it has an outcome. No cut is taken
+    /// meanwhile, so only a backup that waits needs these.
+    ///
+    /// The feed is not copied during this, so a ticket's outcome comes after it in the chain, and withdraws it. The
+    /// feed must be copied next, for the tickets that had just closed.
+    private void copyOpenTickets(int shard) {
+        if (manifest.catalog.getClusterVersion() < ClusterVersion.OPEN_TICKETS) {
+            return;
+        }
+        Manifest.Group group = group(shard);
+        synchronized (group) {
+            Set<Bytes> written = openTickets.getOrDefault(shard, Set.of());
+            Set<Bytes> open = new HashSet<>();
+            ByteString next = ByteString.EMPTY;
+            do {
+                BackupResponse page = cluster.step(request(shard).setOpenFrom(next));
+                Encoder added = new Encoder();
+                for (Decoder in = new Decoder(page.getRecords().toByteArray()); in.hasMore(); ) {
+                    Bytes ticket = in.bytes();
+                    if (open.add(ticket) && !written.contains(ticket)) {
+                        added.bytes(ticket);
+                    }
+                }
+                if (added.size() > 0) {
+                    history.require(shard, group.anchor);
+                    append(Frame.ofOpenTickets(shard, added.size()), added.toArray(), () -> {});
+                }
+                next = page.getNext();
+            } while (!next.isEmpty());
+            openTickets.put(shard, open);
         }
     }
 

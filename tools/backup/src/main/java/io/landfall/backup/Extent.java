@@ -27,6 +27,17 @@ record Extent(Chain chain, long bytes) {
         chain.read(bytes, frame -> frame.group() <= chain.ledgerShards(), visitor);
     }
 
+    /// @param openTickets is given each such page in its turn, with its shard
+    void readShards(BiConsumer<Frame, byte[]> visitor, BiConsumer<Integer, byte[]> openTickets) {
+        chain.readWithOpenTickets(bytes, frame -> frame.group() <= chain.ledgerShards(), (frame, records) -> {
+            if (frame.hasOpenTickets()) {
+                openTickets.accept(-frame.group(), records);
+            } else {
+                visitor.accept(frame, records);
+            }
+        });
+    }
+
     void readCollections(BiConsumer<Frame, byte[]> visitor) {
         chain.read(bytes, frame -> frame.group() > chain.ledgerShards(), visitor);
     }

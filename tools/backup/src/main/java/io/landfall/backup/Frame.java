@@ -12,6 +12,15 @@ record Frame(int group, boolean isLog, long after, long reached, int length) {
     /// With the checksum.
     static final int HEAD_BYTES = 29;
 
+    /// A shard's open tickets are neither rows nor log, so they go under the negative of its number.
+    static Frame ofOpenTickets(int shard, int length) {
+        return new Frame(-shard, false, 0, 0, length);
+    }
+
+    boolean hasOpenTickets() {
+        return group < 0;
+    }
+
     ByteBuffer encode(long chain, long offset, byte[] records) {
         ByteBuffer head = ByteBuffer.allocate(HEAD_BYTES)
                 .putInt(group)
