@@ -1,9 +1,10 @@
 """The promises about transactions and their outcomes."""
 
 from collections import Counter, defaultdict
+from typing import Any
 
 from judging.promise import expect, promise
-from judging.record import NO_REVISION, Transaction, content_of, is_withheld, name_of, revision_of, value_of
+from judging.record import NO_REVISION, Record, Transaction, content_of, end_of, is_withheld, name_of, revision_of, value_of
 from judging.serial import Rivals
 
 RETRYABLE = {"STALE", "EXISTS", "BUSY", "OVERTAKEN", "TIMED_OUT", "INTERRUPTED", "RESOLVED"}
@@ -173,6 +174,8 @@ def true_reasons(record):
                              f"{tx.id} was lost for good, on a check that never held", tx.finals[0][0])
             for line, loss in tx.finals:
                 is_curable = latest_reason(loss) in RETRYABLE | {"OTHER_ATTEMPT"}
+                if loss.get("retryable") and not is_curable:
+                    is_curable = is_superseded_out_of_sight(record, loss, line)
                 helps = is_curable and loss.get("fate", {}).get("state") == "LOST"
                 yield expect(loss.get("retryable", False) == helps, f"{tx.id} got wrong advice about a retry", line)
 
@@ -194,9 +197,25 @@ def latest_reason(loss):
     return ran[-1] if ran and ("~repair" not in loss["id"] or ran[-1] == "PARTIAL_CLOSED") else loss.get("reason")
 
 
+def is_superseded_out_of_sight(record: Record, loss: dict[str, Any], line: dict[str, Any]) -> bool:
+    """A token is not shown an attempt in collections that it may not read, though that may be the highest that ran."""
+    fate = loss.get("fate", {})
+    if not fate.get("unlisted") or "~repair" in loss["id"]:
+        return False
+    shown = max((attempt_of(attempt["id"]) for attempt in fate.get("attempts", [])
+                 if attempt.get("reason") not in ("RESOLVED", "OTHER_ATTEMPT")), default=0)
+    return any(name_of(other.id) == fate["name"] and attempt_of(other.id) > shown and other.sent < end_of(line)
+               and other.outcome.get("reason") in RETRYABLE - {"RESOLVED", "OTHER_ATTEMPT"}
+               for other in record.ended("LOST"))
+
+
+def attempt_of(id: str) -> int:
+    return int(id.partition("~")[2] or 1)
+
+
 def is_later_failed_add(other: Transaction, tx: Transaction) -> bool:
     return ("~repair" not in tx.id and other.outcome.get("reason") in ABOUT_DATA - RETRYABLE
-            and int(other.id.partition("~")[2] or 1) > int(tx.id.partition("~")[2] or 1))
+            and attempt_of(other.id) > attempt_of(tx.id))
 
 
 def has_cause(record, tx, reason):
