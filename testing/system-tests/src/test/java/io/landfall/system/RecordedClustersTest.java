@@ -173,6 +173,9 @@ class RecordedClustersTest {
             }
         } else if (expected.isNull()) {
             assertThat(actual.isMissingNode()).as("%s: %s", where, actual).isTrue();
+        } else if (where.endsWith(" expiry deadline")) {
+            // It is worked out from the time that is left and this machine's clock, so it is never the same twice.
+            assertThat(actual.isTextual()).as("%s: %s", where, actual).isTrue();
         } else {
             assertThat(actual.toString()).as(where).isEqualTo(expected.toString());
         }

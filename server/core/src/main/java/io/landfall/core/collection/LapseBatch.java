@@ -62,20 +62,15 @@ final class LapseBatch {
         return List.copyOf(parts.keySet());
     }
 
-    /// Only its deletes may cancel adds. An add is refused, as a client's is, while its counter has adds of its own.
     List<byte[]> bodies() {
         List<byte[]> bodies = new ArrayList<>();
         for (Map<Bytes, Part.Touch> touches : parts.values()) {
-            List<Part.Touch> all = new ArrayList<>(touches.values());
-            BitSet deletes = new BitSet();
-            for (int i = 0; i < all.size(); i++) {
-                deletes.set(i, all.get(i).action().equals(DELETE));
-            }
-            if (!deletes.isEmpty()) {
-                all.add(ExpiryWaiver.touch(deletes, new BitSet()));
-            }
+            List<Part.Touch> waived = new ArrayList<>(touches.values());
+            BitSet all = new BitSet();
+            all.set(0, waived.size());
+            waived.add(ExpiryWaiver.touch(all, new BitSet()));
             Encoder body = new Encoder();
-            new Part(Part.UNCHECKED, all).write(body);
+            new Part(Part.UNCHECKED, waived).write(body);
             bodies.add(body.toArray());
         }
         return bodies;
