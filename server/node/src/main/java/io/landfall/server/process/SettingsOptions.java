@@ -77,6 +77,12 @@ final class SettingsOptions {
     @Option(names = "--ignore-load", description = "Moves no leader or collection because of its load.")
     boolean ignoreLoad;
 
+    /// Commits a transaction in one round and one fsync, in place of two, when one node leads all its groups. Off,
+    /// because the mechanism is new, and because one group without a majority can then stop the others. Turn it on,
+    /// on every node, in a cluster of five whose waits matter more than that case. See journal/convoys.md.
+    @Option(names = "--convoys", description = "Gathers leaders on one node, which commits in one round.")
+    boolean convoys;
+
     /// Saves connections and packets in a cluster whose load would not yet call for relays. Off, because each relayed
     /// message waits for another hop. Turn it on to test relays on a few nodes. See journal/hubs.md.
     @Option(
@@ -134,7 +140,8 @@ final class SettingsOptions {
         ProtocolSettings protocol = new ProtocolSettings(
                 (int) within("--depth", depth, 1, 512),
                 max(USUAL.protocol().turn(), beat().multipliedBy(BEATS_PER_TURN)),
-                USUAL.protocol().patience());
+                USUAL.protocol().patience(),
+                convoys);
         RaftSettings sizes = tinyLog
                 ? RaftSettings.tiny()
                 : USUAL.raft().forHeap(Runtime.getRuntime().maxMemory());
