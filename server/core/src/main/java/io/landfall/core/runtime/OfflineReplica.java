@@ -3,7 +3,6 @@ package io.landfall.core.runtime;
 import io.landfall.core.message.Message;
 import io.landfall.core.message.ReplyAddress;
 import io.landfall.core.wire.Bytes;
-import io.landfall.core.wire.Decoder;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -28,9 +27,7 @@ public abstract class OfflineReplica<R extends Replica> {
     /// Skips an entry that the rows hold, and any after a gap.
     public void apply(long entryIndex, int entryTerm, byte[] entry) {
         if (entryIndex == index + 1) {
-            for (Decoder decisions = new Decoder(entry); decisions.hasMore(); ) {
-                replica.applyDecision(decisions);
-            }
+            replica.take(entry);
             unsavedBytes += entry.length;
             index = entryIndex;
             term = entryTerm;
@@ -38,7 +35,7 @@ public abstract class OfflineReplica<R extends Replica> {
     }
 
     public void save(GroupRows.Writer rows) {
-        replica.takeUnsaved().accept(rows);
+        replica.takeAllUnsaved().accept(rows);
     }
 
     /// The heap holds all that was applied since the last save.

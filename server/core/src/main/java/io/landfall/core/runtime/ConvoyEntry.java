@@ -1,0 +1,92 @@
+package io.landfall.core.runtime;
+
+import io.landfall.core.model.BlockHeader;
+import io.landfall.core.model.ConvoyId;
+import io.landfall.core.model.Roster;
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import io.landfall.core.wire.Numbered;
+import io.landfall.core.wire.Numbering;
+import java.util.List;
+
+/// Writes the log entries of a convoy, which [HeldEntries] reads. Any other entry is plain decisions.
+public final class ConvoyEntry {
+    /// The first byte of each. No decision of a collection or of a shard may have this number.
+    static final byte TAG = 127;
+
+    /// A share within an entry. It reaches to the next one, so it includes the plain decisions behind it.
+    ///
+    /// @param start how many bytes of the entry's decisions come before it
+    public record Share(BlockHeader block, int start) {
+        void write(Encoder out) {
+            block.write(out).number(start);
+        }
+
+        static Share read(Decoder in) {
+            return new Share(BlockHeader.read(in), in.integer());
+        }
+    }
+
+    enum Kind implements Numbered {
+        JOIN(0),
+        SHARES(1),
+        END(2),
+        FORGET(3);
+
+        static final Numbering<Kind> ALL = Numbering.of(values());
+
+        private final int number;
+
+        Kind(int number) {
+            this.number = number;
+        }
+
+        @Override
+        public int number() {
+            return number;
+        }
+
+        private Encoder begin(int bytes) {
+            return new Encoder(bytes + 32).number(TAG).choice(this);
+        }
+    }
+
+    private ConvoyEntry() {}
+
+    /// Every replica must hold nothing when it gets here: a mark or an end in the log must cover all earlier shares.
+    public static byte[] join(Roster roster) {
+        return roster.write(Kind.JOIN.begin(4 * roster.terms().size())).toArray();
+    }
+
+    /// It belongs to the group's last JOIN. After that convoy's end it may have no share.
+    ///
+    /// @param mark every block through this one is settled
+    /// @param shares in the order of their blocks, or none
+    public static byte[] shares(long mark, List<Share> shares, Encoder decisions) {
+        return Kind.SHARES
+                .begin(24 * shares.size() + decisions.size())
+                .number(mark)
+                .list(shares, Share::write)
+                .raw(decisions.buffer(), 0, decisions.size())
+                .toArray();
+    }
+
+    public static byte[] mark(long settled) {
+        return shares(settled, List.of(), new Encoder(0));
+    }
+
+    /// Applies what is held through that block, and discards the rest. It does nothing in a group that has an end of
+    /// that convoy, or no record of it.
+    public static byte[] end(ConvoyId convoy, long lastBlock) {
+        return convoy.write(Kind.END.begin(0)).number(lastBlock).toArray();
+    }
+
+    /// Only after the end.
+    public static byte[] forget(ConvoyId convoy) {
+        return convoy.write(Kind.FORGET.begin(0)).toArray();
+    }
+
+    static boolean isOne(byte[] entry) {
+        return entry.length > 0 && entry[0] == TAG;
+    }
+}
