@@ -33,6 +33,11 @@ public interface StateMachine {
         return false;
     }
 
+    /// Whether this leader's group must keep its voters for now.
+    default boolean pinsVoters() {
+        return false;
+    }
+
     /// Whether its writes wait for a slow store. A follower takes no entries meanwhile, and catches up afterwards.
     default boolean isBacklogged() {
         return false;

@@ -14,6 +14,8 @@ import io.landfall.core.runtime.GroupContext;
 /// Invariant: by then its changes are pruned, and each shard has shown by a round, after the drop, that it has no open
 /// ticket here. So any ticket that names it later began after the drop and was never staged here, which is what
 /// [RemovedCollection] answers. Both facts last, so nothing is logged, and a new leader asks again.
+///
+/// Nor has it a record of any convoy, since a removed group says that it knows of none.
 final class GroupRemoval {
     private static final long ASK_AGAIN_NANOS = SECONDS.toNanos(1);
 
@@ -36,7 +38,8 @@ final class GroupRemoval {
     private boolean isDroppedAndPruned() {
         return context.isDropped(context.group())
                 && (replica.droppedAt() > 0 || replica.revision() == 0)
-                && replica.ages().prunedThrough() >= replica.droppedAt();
+                && replica.ages().prunedThrough() >= replica.droppedAt()
+                && replica.convoys().isEmpty();
     }
 
     void askAgainIfDue() {

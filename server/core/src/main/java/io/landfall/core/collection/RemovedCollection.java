@@ -6,6 +6,7 @@ import io.landfall.core.message.ToCollection.Step.Verb;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToGroup;
 import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.ConvoyReport;
 import io.landfall.core.model.PartState;
 import io.landfall.core.model.Reason;
 import io.landfall.core.model.Ticket;
@@ -20,6 +21,8 @@ public record RemovedCollection(int group, long droppedAt) {
             case ToCollection.Pend pend -> refusal(pend.ticket(), ToCollection.Pend.QUESTION);
             case ToCollection.Step step
             when step.verb() == Verb.INQUIRE || step.verb() == Verb.CANCEL -> refusal(step.ticket(), step.question());
+            case ToGroup.AskConvoy asked ->
+                new ToGateway.ConvoyReported(asked.convoy(), new ConvoyReport.Unknown(group));
             case ToGroup.CopyRows _ -> new ToGateway.Records(new byte[0], Bytes.EMPTY, 0, droppedAt, 0);
             case ToGroup.CopyLog _, ToCollection.FetchChanges _ -> new ToGateway.Pruned(droppedAt);
             case ToGroup _, ToCollection.ScanLocally _ -> new ToGateway.Dropped(group, droppedAt);

@@ -3,6 +3,8 @@ package io.landfall.core.model;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /// What one group knows of how a convoy ends.
 public sealed interface ConvoyReport {
@@ -22,10 +24,15 @@ public sealed interface ConvoyReport {
     ///
     /// @param mark every block through this one is settled
     /// @param held the later blocks of which it has a share
-    record Holding(int group, long mark, List<BlockHeader> held) implements ConvoyReport {
+    /// @param without the groups whose reports it has logged that it will not heed, since they are given up
+    record Holding(int group, long mark, List<BlockHeader> held, Set<Integer> without) implements ConvoyReport {
         @Override
         public void write(Encoder out) {
-            out.number(1).number(group).number(mark).list(held, BlockHeader::write);
+            out.number(1)
+                    .number(group)
+                    .number(mark)
+                    .list(held, BlockHeader::write)
+                    .integers(new TreeSet<>(without));
         }
     }
 
@@ -40,7 +47,7 @@ public sealed interface ConvoyReport {
     static ConvoyReport read(Decoder in) {
         return switch (in.integer()) {
             case 0 -> new Ended(in.integer(), in.number());
-            case 1 -> new Holding(in.integer(), in.number(), in.list(BlockHeader::read));
+            case 1 -> new Holding(in.integer(), in.number(), in.list(BlockHeader::read), Set.copyOf(in.integers()));
             case 2 -> new Unknown(in.integer());
             default -> throw new Decoder.Malformed("unknown report about a convoy");
         };

@@ -7,7 +7,10 @@ import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
 import io.landfall.core.wire.Numbered;
 import io.landfall.core.wire.Numbering;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /// Writes the log entries of a convoy, which [HeldEntries] reads. Any other entry is plain decisions.
 public final class ConvoyEntry {
@@ -31,7 +34,8 @@ public final class ConvoyEntry {
         JOIN(0),
         SHARES(1),
         END(2),
-        FORGET(3);
+        FORGET(3),
+        WITHOUT(4);
 
         static final Numbering<Kind> ALL = Numbering.of(values());
 
@@ -84,6 +88,37 @@ public final class ConvoyEntry {
     /// Only after the end.
     public static byte[] forget(ConvoyId convoy) {
         return convoy.write(Kind.FORGET.begin(0)).toArray();
+    }
+
+    /// From here on the group takes no end that rests on a report of those groups. They include any that it has named.
+    public static byte[] without(ConvoyId convoy, Set<Integer> givenUp) {
+        return convoy.write(Kind.WITHOUT.begin(0))
+                .integers(new TreeSet<>(givenUp))
+                .toArray();
+    }
+
+    /// Whether it may change more than a mark.
+    public static boolean changesARecord(byte[] entry) {
+        return isOne(entry) && entry[1] != Kind.SHARES.number;
+    }
+
+    /// The decisions in any entry of a collection or a shard, whether or not they have counted.
+    public static byte[] decisionsOf(byte[] entry) {
+        if (!isOne(entry)) {
+            return entry;
+        }
+        Decoder in = new Decoder(entry, 1, entry.length);
+        if (in.choice(Kind.ALL) != Kind.SHARES) {
+            return new byte[0];
+        }
+        in.skipNumbers(1);
+        var _ = in.list(Share::read);
+        return Arrays.copyOfRange(entry, in.position(), entry.length);
+    }
+
+    /// The decisions that a member held when it saved these rows, in their order.
+    public static List<byte[]> heldIn(GroupRows.View saved) {
+        return HeldEntries.decisionsIn(saved);
     }
 
     static boolean isOne(byte[] entry) {

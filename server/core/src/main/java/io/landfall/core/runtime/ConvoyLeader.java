@@ -1,5 +1,6 @@
 package io.landfall.core.runtime;
 
+import io.landfall.core.model.ConvoyId;
 import java.util.function.Consumer;
 
 /// The convoy that this node leads, as the rest of the node sees it. Any thread may call.
@@ -11,6 +12,10 @@ public interface ConvoyLeader {
     default boolean isRunning() {
         return false;
     }
+
+    /// Settles nothing more of that convoy, and has its groups log its end. After this call none of them that runs on
+    /// the caller's loop joins it. It does nothing unless this node leads that convoy.
+    default void giveUp(ConvoyId convoy) {}
 
     /// Tells the watcher, on any loop, of each change of [#isRunning].
     default void watch(Consumer<Boolean> watcher) {}

@@ -7,6 +7,7 @@ import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,12 +27,19 @@ final class ConvoyRecords {
         /// Whether the mark is the end.
         private boolean ended;
 
+        /// The groups that it does without; see [io.landfall.core.model.ConvoyEnd].
+        private List<Integer> without = List.of();
+
         private Record(Roster roster) {
             this.roster = roster;
         }
 
         long mark() {
             return mark;
+        }
+
+        Set<Integer> without() {
+            return Set.copyOf(without);
         }
 
         boolean hasEnded() {
@@ -58,6 +66,7 @@ final class ConvoyRecords {
             Record record = new Record(roster);
             record.mark = in.number();
             record.ended = in.flag();
+            record.without = in.integers();
             records.add(record);
         }
         current = in.flag() ? records.getLast() : null;
@@ -113,6 +122,11 @@ final class ConvoyRecords {
         marksChanged = true;
     }
 
+    void doWithout(Record record, List<Integer> groups) {
+        record.without = groups;
+        marksChanged = true;
+    }
+
     void forget(Record record) {
         if (!record.ended) {
             throw new IllegalStateException("convoy " + record.roster.id() + " is forgotten before its end");
@@ -133,7 +147,8 @@ final class ConvoyRecords {
         }
         if (marksChanged) {
             Encoder marks = new Encoder();
-            records.forEach(record -> marks.number(record.mark).flag(record.ended));
+            records.forEach(
+                    record -> marks.number(record.mark).flag(record.ended).integers(record.without));
             writes = writes.andThen(save(MARKS_ROW, marks.flag(current != null)));
         }
         rostersChanged = false;

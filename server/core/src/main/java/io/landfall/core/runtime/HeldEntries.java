@@ -60,6 +60,11 @@ final class HeldEntries {
         }
     }
 
+    static List<byte[]> decisionsIn(GroupRows.View saved) {
+        return new HeldEntries(saved, (_, _) -> {})
+                .held.stream().map(Piece::entry).toList();
+    }
+
     void apply(byte[] entry) {
         if (!ConvoyEntry.isOne(entry)) {
             addPlain(entry, 0, entry.length, entry.length > 0);
@@ -70,6 +75,7 @@ final class HeldEntries {
             case JOIN -> join(Roster.read(in));
             case SHARES -> addShares(in.number(), in.list(ConvoyEntry.Share::read), entry, in.position());
             case END -> end(ConvoyId.read(in), in.number());
+            case WITHOUT -> doWithout(ConvoyId.read(in), in.integers());
             case FORGET -> forget(ConvoyId.read(in));
         }
     }
@@ -155,6 +161,12 @@ final class HeldEntries {
         records.end(record, lastBlock);
     }
 
+    private void doWithout(ConvoyId convoy, List<Integer> groups) {
+        if (records.find(convoy) instanceof ConvoyRecords.Record record) {
+            records.doWithout(record, groups);
+        }
+    }
+
     private void forget(ConvoyId convoy) {
         ConvoyRecords.Record record = records.find(convoy);
         if (record != null) {
@@ -191,7 +203,7 @@ final class HeldEntries {
         List<BlockHeader> blocks = record.equals(records.current())
                 ? held.stream().map(Piece::block).filter(Objects::nonNull).toList()
                 : List.of();
-        return Optional.of(new ConvoyReport.Holding(group, record.mark(), blocks));
+        return Optional.of(new ConvoyReport.Holding(group, record.mark(), blocks, record.without()));
     }
 
     boolean hasUnsaved() {

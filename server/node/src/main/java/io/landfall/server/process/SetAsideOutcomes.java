@@ -10,6 +10,7 @@ import io.landfall.core.ledger.LoggedOutcomes;
 import io.landfall.core.model.Part;
 import io.landfall.core.model.Ticket;
 import io.landfall.core.model.TransactionId;
+import io.landfall.core.runtime.ConvoyEntry;
 import io.landfall.core.runtime.GroupRows;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Decoder;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /// What a set-aside copy knows of transactions, beyond a collection's saved changes.
 public final class SetAsideOutcomes {
@@ -100,10 +102,18 @@ public final class SetAsideOutcomes {
     private static Kind read(GroupRows.View rows, SetAsideEntries entries, Kind ifNoRows, Consumer<Outcome> visitor) {
         Kind ofRows = SavedChanges.isCollection(rows) ? Kind.COLLECTION : Kind.LEDGER;
         Kind kind = SetAsideCopy.hasRows(rows) ? ofRows : ifNoRows;
-        switch (kind) {
-            case COLLECTION -> ofCollection(rows, entries.payloads(), visitor);
-            case LEDGER -> ofShard(rows, entries.payloads(), visitor);
-            case UNKNOWN -> {}
+        if (kind == Kind.UNKNOWN) {
+            return kind;
+        }
+        // Only the other groups could say whether a held share counted, so it is listed like any entry of the log.
+        List<byte[]> decisions = Stream.concat(
+                        ConvoyEntry.heldIn(rows).stream(),
+                        entries.payloads().stream().map(ConvoyEntry::decisionsOf))
+                .toList();
+        if (kind == Kind.COLLECTION) {
+            ofCollection(rows, decisions, visitor);
+        } else {
+            ofShard(rows, decisions, visitor);
         }
         return kind;
     }

@@ -57,6 +57,10 @@ final class StateMachineHandle {
         requireNonNull(open).follow();
     }
 
+    boolean pinsVoters() {
+        return open != null && open.pinsVoters();
+    }
+
     boolean hasFragileWork() {
         return open != null && open.hasFragileWork();
     }
