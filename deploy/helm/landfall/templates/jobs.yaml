@@ -1,7 +1,7 @@
 {{- $secret := tpl .Values.resumeSecret . }}
 {{- /* Only a live cluster has the keys, and `helm template` sees none. */}}
 {{- if and $secret (lookup "v1" "Secret" .Release.Namespace .Values.keysSecret) (not (lookup "v1" "Secret" .Release.Namespace $secret)) }}
-{{- fail (printf "make the Secret %s, with an administrator's token under the key token, so that a power cut needs nobody. Or set resumeSecret to nothing, and run landfall resume yourself" $secret) }}
+{{- fail (printf "make the Secret %s, with a token that grants resume under the key token, so that a power cut needs nobody. Or set resumeSecret to nothing, and run landfall resume yourself" $secret) }}
 {{- end }}
 {{- range $job := compact (list "roll" (and $secret "resume")) }}
 {{- with $ }}

@@ -49,7 +49,8 @@ final class TokenCommand {
                 index = "1..*",
                 arity = "1..*",
                 paramLabel = "GRANT",
-                description = "read, write or admin, for all collections or for a prefix, as in write:orders-")
+                description =
+                        "read, write or admin, for all collections or for a prefix, as in write:orders-. Or backup or resume, for that command alone.")
         List<String> grants = new ArrayList<>();
 
         @Option(

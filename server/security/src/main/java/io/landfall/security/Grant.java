@@ -6,11 +6,18 @@ import java.util.regex.Pattern;
 
 /// What may be done in the collections whose names start with the prefix. Written `write:orders-`, or `write` for all.
 public record Grant(Level level, String prefix) {
-    /// Each includes those before it.
+    /// Up to [#ADMIN], each includes those before it. The rest are for one unattended job each: they include no other,
+    /// and only [#ADMIN] includes them.
     public enum Level {
         READ,
         WRITE,
-        ADMIN;
+        ADMIN,
+        BACKUP,
+        RESUME;
+
+        private boolean includes(Level other) {
+            return this == other || this == ADMIN || (this == WRITE && other == READ);
+        }
 
         @Override
         public String toString() {
@@ -18,14 +25,15 @@ public record Grant(Level level, String prefix) {
         }
     }
 
-    private static final Pattern FORM = Pattern.compile("(read|write|admin)(?::([A-Za-z0-9._-]{1,128}))?");
+    private static final Pattern FORM =
+            Pattern.compile("(read|write|admin|backup$|resume$)(?::([A-Za-z0-9._-]{1,128}))?");
 
     /// `write:` is refused, since a script with an unset variable would otherwise grant everything.
     public static Grant parse(String text) {
         Matcher parts = FORM.matcher(text);
         if (!parts.matches()) {
             throw new IllegalArgumentException(
-                    "write a grant as read, write or admin, alone or with a prefix of collections: write:orders-");
+                    "write a grant as read, write or admin, alone or with a prefix of collections: write:orders-. The grants backup and resume take no prefix");
         }
         String prefix = parts.group(2);
         return new Grant(Level.valueOf(parts.group(1).toUpperCase(Locale.ROOT)), prefix == null ? "" : prefix);
@@ -36,7 +44,7 @@ public record Grant(Level level, String prefix) {
     }
 
     boolean allows(Level wanted, String collection) {
-        return level.compareTo(wanted) >= 0 && collection.startsWith(prefix);
+        return level.includes(wanted) && collection.startsWith(prefix);
     }
 
     @Override
