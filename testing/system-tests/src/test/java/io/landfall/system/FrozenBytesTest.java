@@ -9,14 +9,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Messages and catalog events as an earlier build sent them, which `formats/Freeze.java` wrote down. A failure means
 /// that a tag's bytes have changed: give the new form a new tag, and never edit the file.
 class FrozenBytesTest {
-    @Test
-    void eachIsReadWholeAndWrittenAgainAsItWas() throws IOException {
-        assertThat(Files.readAllLines(Path.of("src/test/resources/formats/messages-13.txt")))
+    @ParameterizedTest
+    @ValueSource(ints = {13, 14})
+    void eachIsReadWholeAndWrittenAgainAsItWas(int version) throws IOException {
+        assertThat(Files.readAllLines(Path.of("src/test/resources/formats/messages-" + version + ".txt")))
                 .hasSizeGreaterThan(200)
                 .allSatisfy(line -> {
                     String frozen = line.substring(line.indexOf(' ') + 1);

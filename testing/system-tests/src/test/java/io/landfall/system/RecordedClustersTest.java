@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.landfall.core.wire.ClusterVersion;
 import io.landfall.local.FreePorts;
 import io.landfall.local.LocalCluster;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -36,6 +38,29 @@ class RecordedClustersTest {
             for (int node : nodes.members()) {
                 assertThat(nodes.data(node).resolve("set-aside")).doesNotExist();
             }
+        });
+    }
+
+    @Test
+    void aClusterThatIsSeveralVersionsBehindIsFinalizedInOneStep(@TempDir Path dir) throws IOException {
+        Path archive = Path.of("src/test/resources/formats/clusters/13.tar.gz").toAbsolutePath();
+        unpack(archive, dir);
+        RecordedCluster.run(archive, dir, nodes -> {
+            Http node = new Http(nodes.node(0).api());
+            assertThat(GatedFeatures.ofVersion14(node))
+                    .allSatisfy(reply -> assertThat(reply.body()).contains("landfall upgrade finalize"));
+
+            Await.until(
+                    "every node answers and pins",
+                    () -> Command.landfall("upgrade", "finalize", "--dir", dir).exit() == 0);
+            Await.until(
+                    "every node has heard",
+                    () -> nodes.members().stream()
+                            .allMatch(each -> nodes.status(each)
+                                    .filter(status -> status.getClusterVersion() == ClusterVersion.HIGHEST)
+                                    .isPresent()));
+
+            assertThat(GatedFeatures.ofVersion14(node)).allSatisfy(Http.Reply::ok);
         });
     }
 
