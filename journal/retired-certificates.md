@@ -1,4 +1,4 @@
-# Why a retired node's certificate stays good
+# Ending a retired node's certificate
 
 **The problem.** Whoever has a retired node's key can call the peer port as any node. The proposal was to record each node's key in the catalog, and to refuse a retired node's. It was worked through against the code, and not built.
 
@@ -15,4 +15,22 @@ Nodes also trust one another fully. So a key's holder who got in once could reco
 
 The first row makes an automatic refusal unsafe for availability, and the last two leave it open to the thief that it is for. An explicit revocation of one key would escape the first four rows, but not those two, and an operator would believe that the key was dead.
 
-**What does work** is [a change of authority](../docs/operating/security.md#if-a-key-leaks), since every node and client then holds the decision in its own `ca.crt`. A real fix has that shape: a list of revoked certificates that the authority signs, kept beside `ca.crt` on nodes and clients. That is the design to build next.
+**What does work** is [a change of authority](../docs/operating/security.md#if-a-key-leaks), since every node and client then holds the decision in its own `ca.crt`. A real fix has that shape: a list of revoked certificates that the authority signs, kept beside `ca.crt` on nodes and clients.
+
+## The list
+
+**What such a key could do,** by reading `NodeTrust` and `Handshakes`. TLS asks only for the authority and `OU=Landfall node`. The node's number in a hello is not tied to the certificate, so the holder can speak as any member, and read or change everything. It gives no token, and so nothing on the API's port. To a client it passes as its own hosts, `localhost` and `127.0.0.1`.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| What form? | An X.509 list. Existing authorities lack the key usage that may sign one, and a list that has run out stops every new connection | A text file in the node's folder. Whoever can write there can replace `ca.crt`, so a signature would add nothing |
+| What is named? | Serial numbers or keys. The authority never recorded those of earlier renewals, which stay good for two years | A first name and a time. A new certificate for that host is dated at least a second later |
+| Inside `ca.crt`, so that nobody forgets it? | Three TLS libraries read that file, and would have to pass over it | A file of its own, which `certs` puts in every folder |
+| Open connections | Leaving them, as a renewal does. A peer's connection can last for months | They are closed, and the TLS contexts are made anew, so that no session is resumed |
+| A file that shrinks | Following it. `cp` empties a file before it fills it | A running node only adds |
+
+An empty node has the list from its folder, so the fifth row above is closed. The fourth is why this is a command, and no part of `drain`.
+
+**Left.** Clients do not read the list, so the last row stands: the holder must also answer at an address that a client dials. The command and the manual say so. Nothing shows in one place which nodes have the list; each logs it.
+
+**Tests.** `AuthorityTest`, `PeerTlsTest` and `RenewalTest`.

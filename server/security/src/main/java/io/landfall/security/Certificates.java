@@ -12,6 +12,7 @@ import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.Date;
 import java.util.HexFormat;
@@ -55,10 +56,15 @@ final class Certificates {
         return HexFormat.of().toHexDigits(RANDOM.nextLong());
     }
 
+    /// A certificate's times have no fractions.
+    static Instant startOfANewOne() {
+        return Instant.now().minus(BACKDATING).truncatedTo(ChronoUnit.SECONDS);
+    }
+
     static byte[] forAuthority(KeyPair keys) throws IOException, GeneralSecurityException {
         X500Name name = new X500Name("CN=Landfall authority " + randomId());
         return sign(
-                begin(name, name, keys.getPublic(), AUTHORITY_LIFE)
+                begin(name, name, keys.getPublic(), startOfANewOne(), AUTHORITY_LIFE)
                         .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                         .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)),
                 keys.getPrivate());
@@ -66,7 +72,13 @@ final class Certificates {
 
     /// Good at both ends of a connection, for these hosts.
     static byte[] forHosts(
-            String unit, Collection<String> hosts, PublicKey key, Duration life, X509Certificate ca, PrivateKey caKey)
+            String unit,
+            Collection<String> hosts,
+            PublicKey key,
+            Instant start,
+            Duration life,
+            X509Certificate ca,
+            PrivateKey caKey)
             throws IOException, GeneralSecurityException {
         X500Name issuer = X500Name.getInstance(ca.getSubjectX500Principal().getEncoded());
         X500Name subject = new X500NameBuilder().addRDN(BCStyle.OU, unit).build();
@@ -76,7 +88,7 @@ final class Certificates {
                 .toArray(GeneralName[]::new);
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         return sign(
-                begin(issuer, subject, key, life)
+                begin(issuer, subject, key, start, life)
                         .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                         .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                         .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
@@ -88,14 +100,14 @@ final class Certificates {
                 caKey);
     }
 
-    private static X509v3CertificateBuilder begin(X500Name issuer, X500Name subject, PublicKey key, Duration life)
+    private static X509v3CertificateBuilder begin(
+            X500Name issuer, X500Name subject, PublicKey key, Instant start, Duration life)
             throws IOException, GeneralSecurityException {
-        Instant now = Instant.now();
         return new JcaX509v3CertificateBuilder(
                         issuer,
                         new BigInteger(127, RANDOM),
-                        Date.from(now.minus(BACKDATING)),
-                        Date.from(now.plus(life)),
+                        Date.from(start),
+                        Date.from(Instant.now().plus(life)),
                         subject,
                         key)
                 .addExtension(

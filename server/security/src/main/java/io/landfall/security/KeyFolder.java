@@ -20,12 +20,14 @@ public final class KeyFolder {
     private final List<String> hosts;
     private final TokenVerifier tokens;
     private final CurrentKeyManager keys = new CurrentKeyManager();
+    private final RevokedNodes revoked;
     private byte[][] loaded;
 
     /// @param hosts which the certificate must name
     public KeyFolder(Path folder, List<String> hosts) throws IOException, GeneralSecurityException {
         this.folder = folder;
         this.hosts = hosts;
+        revoked = RevokedNodes.in(folder);
         loaded = contents();
         keys.use(load());
         tokens = keys.current().tokens();
@@ -43,6 +45,15 @@ public final class KeyFolder {
     /// Follows `tokens.pub`.
     public TokenVerifier tokens() {
         return tokens;
+    }
+
+    public RevokedNodes revoked() {
+        return revoked;
+    }
+
+    /// Says whether there are new ones. They hold for all its keys at once, whether or not the other files fit.
+    public boolean reloadRevocations() throws IOException {
+        return revoked.addFrom(folder);
     }
 
     /// Says whether there are new certificates. The files are compared by content, since a mounted secret changes by a
@@ -70,7 +81,7 @@ public final class KeyFolder {
     }
 
     private NodeKeys load() throws IOException, GeneralSecurityException {
-        NodeKeys found = new NodeKeys(folder);
+        NodeKeys found = new NodeKeys(folder, revoked);
         for (String host : hosts) {
             if (!found.names(host)) {
                 throw new CertificateException("node.crt does not name " + host);

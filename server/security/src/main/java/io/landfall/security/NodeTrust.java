@@ -18,8 +18,10 @@ import org.bouncycastle.asn1.x500.style.BCStyle;
 /// organisation's own authority also signs for people and other programs, and those must not pass as peers.
 final class NodeTrust extends X509ExtendedTrustManager {
     private final X509ExtendedTrustManager jdk;
+    private final RevokedNodes revoked;
 
-    NodeTrust(List<X509Certificate> authorities) throws GeneralSecurityException, IOException {
+    NodeTrust(List<X509Certificate> authorities, RevokedNodes revoked) throws GeneralSecurityException, IOException {
+        this.revoked = revoked;
         KeyStore store = KeyStore.getInstance("PKCS12");
         store.load(null, null);
         for (X509Certificate authority : authorities) {
@@ -30,12 +32,16 @@ final class NodeTrust extends X509ExtendedTrustManager {
         jdk = (X509ExtendedTrustManager) factory.getTrustManagers()[0];
     }
 
-    private static void requireNode(X509Certificate[] chain) throws CertificateException {
+    private void requireNode(X509Certificate[] chain) throws CertificateException {
         X500Name subject =
                 X500Name.getInstance(chain[0].getSubjectX500Principal().getEncoded());
         if (Arrays.stream(subject.getRDNs(BCStyle.OU))
                 .noneMatch(unit -> unit.getFirst().getValue().toString().equals(Certificates.NODE_UNIT))) {
             throw new CertificateException("the certificate is not a node's: it lacks OU=" + Certificates.NODE_UNIT);
+        }
+        if (revoked.covers(chain[0])) {
+            throw new CertificateException(
+                    "this certificate of " + RevokedNodes.hostOf(chain[0]) + " has been revoked");
         }
     }
 
