@@ -18,3 +18,6 @@ So `2,Smith, Bob,` and curly or single quotes went the same way, and mending the
 **Cost.** A file whose rows end in a separator, and whose header does not, is now refused, with a message that says so.
 
 **Tests.** `RowFilesTest.noValueMovesIntoAnEmptyLastColumn` and `everyWayOfSavingGivesTheSameKeys`.
+
+**Curly quotes.** `2,“Smith, Bob”` under three columns has the right number of cells, so it was loaded split. Taking curly quotes for quotes was weighed, but a spreadsheet saves the text `“Hi”` bare, and that would lose its marks.
+So a bare cell that opens with one and does not close it makes its row bad, as does a plain quote after a space that the library does not skip. A cell in plain quotes may hold anything, which is the way out. Single quotes stay text.

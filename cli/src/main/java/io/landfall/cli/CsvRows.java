@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /// Reads CSV. The header is the first row that names all the columns that are needed, and the separator is the one
 /// with which it does so. So neither is guessed from the data, and titles above the header do no harm.
@@ -27,12 +28,35 @@ final class CsvRows {
     /// How a spreadsheet saves a long number, whose last digits are then gone.
     private static final Pattern ROUNDED = Pattern.compile("[0-9][.,][0-9]+E\\+[0-9]+");
 
-    private static final FieldModifier TRIM_UNQUOTED = new FieldModifier() {
+    /// Trims cells that have no quotes, and notes one whose writer may have thought that it had.
+    private static final class UnquotedCells implements FieldModifier {
+        private static final CharMatcher QUOTES = CharMatcher.anyOf("\"“”„‟«»");
+
+        /// What is wrong with the latest record, if anything.
+        @Nullable
+        String problem;
+
         @Override
         public String modify(long line, int index, boolean quoted, String cell) {
-            return quoted ? cell : CharMatcher.whitespace().trimFrom(cell);
+            problem = index == 0 ? null : problem;
+            if (quoted) {
+                return cell;
+            }
+            String text = CharMatcher.whitespace().trimFrom(cell);
+            if (problem == null && text.startsWith("\"")) {
+                problem = "cell " + (index + 1)
+                        + " has a no-break or other unusual space before its quote. Remove that space";
+            } else if (problem == null
+                    && !text.isEmpty()
+                    && QUOTES.matches(text.charAt(0))
+                    && QUOTES.countIn(text) % 2 == 1) {
+                problem =
+                        "cell %d opens with the curly quote %s, which does not hold a cell together. Put the cell in plain \"quotes\""
+                                .formatted(index + 1, text.charAt(0));
+            }
+            return text;
         }
-    };
+    }
 
     private final char separator;
     private final long headerLine;
@@ -80,8 +104,8 @@ final class CsvRows {
 
     private static List<CsvRows> withHeader(RowFile file, char separator, Set<String> needed) throws IOException {
         List<CsvRows> readings = new ArrayList<>();
-        try (CsvReader<CsvRecord> records =
-                open(file, CsvReader.builder().fieldSeparator(separator).allowUnclosedQuote(true))) {
+        try (CsvReader<CsvRecord> records = open(
+                file, CsvReader.builder().fieldSeparator(separator).allowUnclosedQuote(true), new UnquotedCells())) {
             records.stream()
                     .limit(MOST_ROWS_TO_HEADER)
                     .map(header -> new CsvRows(separator, header))
@@ -93,12 +117,13 @@ final class CsvRows {
         return readings;
     }
 
-    private static CsvReader<CsvRecord> open(RowFile file, CsvReader.CsvReaderBuilder dialect) throws IOException {
+    private static CsvReader<CsvRecord> open(RowFile file, CsvReader.CsvReaderBuilder dialect, UnquotedCells unquoted)
+            throws IOException {
         return dialect.extraFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .skipEmptyLines(false)
                 .trimWhitespacesAroundQuotes(true)
-                .build(CsvRecordHandler.of(handler -> handler.fieldModifier(TRIM_UNQUOTED)), file.open());
+                .build(CsvRecordHandler.of(handler -> handler.fieldModifier(unquoted)), file.open());
     }
 
     private void visit(RowFile file, Consumer<Row> visitor) throws IOException {
@@ -106,12 +131,13 @@ final class CsvRows {
             throw new IOException(file.place(headerLine) + ": two columns have the same name. Rename one");
         }
         CsvRecord last = null;
+        UnquotedCells unquoted = new UnquotedCells();
         try (CsvReader<CsvRecord> records =
-                open(file, CsvReader.builder().fieldSeparator(separator).allowUnclosedQuote(false))) {
+                open(file, CsvReader.builder().fieldSeparator(separator).allowUnclosedQuote(false), unquoted)) {
             for (CsvRecord cells : records) {
                 last = cells;
                 if (cells.getStartingLineNumber() > headerLine && !isBlank(cells, 0)) {
-                    visitor.accept(new CsvRow(cells));
+                    visitor.accept(new CsvRow(cells, unquoted.problem));
                 }
             }
         } catch (CsvParseException e) {
@@ -138,9 +164,11 @@ final class CsvRows {
 
     private final class CsvRow implements Row {
         private final CsvRecord cells;
+        private final @Nullable String problem;
 
-        CsvRow(CsvRecord cells) {
+        CsvRow(CsvRecord cells, @Nullable String problem) {
             this.cells = cells;
+            this.problem = problem;
         }
 
         @Override
@@ -160,6 +188,9 @@ final class CsvRows {
                 throw new Bad(("it has %d cells, and the header has %d. Put a cell that has a separator in \"quotes\","
                                 + " and end no row with a separator unless the header ends so")
                         .formatted(cells.getFieldCount(), names.size()));
+            }
+            if (problem != null) {
+                throw new Bad(problem);
             }
             if (cells.getFieldCount() < width || !isBlank(cells, width)) {
                 throw new Bad("it has %d cells, and the header has %d".formatted(cells.getFieldCount(), width));

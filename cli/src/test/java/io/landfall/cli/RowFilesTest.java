@@ -2,6 +2,7 @@ package io.landfall.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
@@ -111,6 +112,26 @@ class RowFilesTest {
             assertThat(dryRun("key,name,city\n2," + name + ",\n").getFirst())
                     .contains("line 2: it has 4 cells, and the header has 3", "quotes");
         }
+    }
+
+    @Test
+    void quotesThatHoldNoCellTogetherAreNamedAlthoughTheRowHasTheRightLength() throws IOException {
+        for (String name : List.of("“Smith, Bob”", " „Smith, Bob“", "”Smith, Bob”", "«Smith, Bob»", "“Smith, Bob\"")) {
+            assertThat(dryRun("key,name,city\n1,Ann,Oslo\n2," + name + "\n3,Eve,Rome\n"))
+                    .hasSize(2)
+                    .first(STRING)
+                    .contains("line 3", "cell 2 opens with the curly quote");
+        }
+        for (String cells : List.of("\u00a0\"Smith, Bob\"", "\u202f\"Smith\",Oslo")) {
+            assertThat(dryRun("key,name,city\n2," + cells + "\n").getFirst()).contains("line 2", "no-break");
+        }
+        assertThat(dryRun("key\n“two\nlines”\n").getFirst()).contains("line 2", "curly quote");
+    }
+
+    @Test
+    void curlyQuotesThatSplitNothingAreText() throws IOException {
+        assertThat(textOf("key,a,b,c,d\n2,“Hi” there,\"“Smith\",\"Bob”\",12” pipe\n"))
+                .isEqualTo("{\"key\":\"2\",\"a\":\"“Hi” there\",\"b\":\"“Smith\",\"c\":\"Bob”\",\"d\":\"12” pipe\"}");
     }
 
     @Test
