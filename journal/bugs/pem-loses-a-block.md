@@ -9,3 +9,6 @@
 **Left.** A file that is cut exactly between two blocks is a whole file.
 
 **Test.** `PemTest` cuts at every byte, and removes each line.
+
+**The clients** gave their CA file to a TLS library as it was. Each now finds the blocks by the same rule, and passes them on with lines of their own. A file that is cut while it is replaced counts as unreadable, so the last whole one stays.
+`CaFileTest`, `test_new_authority.py` and `security.test.ts` cut it at every byte.

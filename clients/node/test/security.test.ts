@@ -78,6 +78,19 @@ test("each connection trusts the last CA file that could be read", async (t) => 
   await assert.doesNotReject(bereft.listCollections());
 });
 
+test("both certificates are trusted however they were joined", async (t) => {
+  for (const between of ["", " ", "\r\n\ufeff", "\nsubject=CN=next\n"]) {
+    const joined = file("stranger/ca.crt").trim() + between + ca;
+    await assert.doesNotReject(connect(t, { ca: joined, token }).listCollections());
+  }
+});
+
+test("a CA that is cut anywhere in a certificate is refused", (t) => {
+  for (let length = 1; length < ca.trim().length; length++) {
+    assert.throws(() => connect(t, { ca: ca + ca.slice(0, length), token }), /The CA .* cut short/);
+  }
+});
+
 test("a CA file that is a pipe is read once", async (t) => {
   const pipe = (process.env.LANDFALL_CA = `${dir}/piped-ca.crt`);
   execFileSync("mkfifo", [pipe]);

@@ -1,6 +1,5 @@
 """TLS, and the token that is only ever sent over it."""
 
-import codecs
 import contextlib
 import os
 import re
@@ -26,6 +25,10 @@ _CHANNEL_OPTIONS = [
     ("grpc.use_local_subchannel_pool", 1),
     ("grpc.max_receive_message_length", 256 << 20),
 ]
+
+_BLOCK = re.compile(rb"-----BEGIN ([A-Z0-9 ]{1,40})-----[A-Za-z0-9+/=\s]*-----END \1-----")
+# What is left of a mark. Other text between blocks is a comment, as OpenSSL writes them.
+_FRAGMENT = re.compile(rb"-----[BE]|-\Z|(BEGIN|END) [A-Z0-9 ]{0,40}CERTIFICATE")
 
 
 class Credentials:
@@ -69,7 +72,12 @@ def _read_ca(file: File) -> bytes:
         raise OSError(error.errno, f"The CA file (ca_file, or LANDFALL_CA) cannot be read: {error.strerror}") from None
     if b"-----BEGIN CERTIFICATE-----" not in pem:
         raise ValueError("The CA file (ca_file, or LANDFALL_CA) holds no certificate. Give the cluster's ca.crt.")
-    return pem.removeprefix(codecs.BOM_UTF8)
+    if _FRAGMENT.search(_BLOCK.sub(b"\n", pem)):
+        raise ValueError(
+            "The CA file (ca_file, or LANDFALL_CA) has a certificate that is cut short or damaged. Copy it again."
+        )
+    # gRPC would skip a block whose marks share a line.
+    return b"".join(block[0] + b"\n" for block in _BLOCK.finditer(pem))
 
 
 def _token_from_environment() -> Token | None:

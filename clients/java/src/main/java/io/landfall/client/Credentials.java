@@ -199,7 +199,7 @@ public final class Credentials {
             if (!Arrays.equals(start, BYTE_ORDER_MARK)) {
                 in.unread(start);
             }
-            byte[] content = in.readAllBytes();
+            byte[] content = CaFile.blocksOf(in.readAllBytes(), ca);
             if (CertificateFactory.getInstance("X.509")
                     .generateCertificates(new ByteArrayInputStream(content))
                     .isEmpty()) {
