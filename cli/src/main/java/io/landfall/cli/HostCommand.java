@@ -2,6 +2,7 @@ package io.landfall.cli;
 
 import io.landfall.local.HostNodes;
 import io.landfall.local.Hosts;
+import io.landfall.local.NodeCache;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
@@ -26,9 +27,10 @@ final class HostCommand {
                     String name,
             @Parameters(paramLabel = "OPTION", description = "After --: options for each `landfall node`.") @Nullable
                     List<String> nodeOptions)
-            throws IOException {
+            throws IOException, InterruptedException {
         Hosts.Host host = Hosts.read(file)
                 .named(name != null ? name : InetAddress.getLocalHost().getHostName());
+        NodeCache.prepare();
         new HostNodes(dir).up(host, nodeOptions == null ? List.of() : nodeOptions);
         System.out.println("Listening at " + String.join(",", host.apis())
                 + "\nOnce every host is up, form a new cluster with: ./landfall init --hosts " + file);

@@ -23,9 +23,6 @@ import picocli.CommandLine.Option;
         sortOptions = false,
         description = "Runs one node in the foreground, on loopback, for development and tests. It is not replicated.")
 public final class DevCommand implements Callable<Integer> {
-    /// The system property of a JVM that records which classes a start needs.
-    public static final String RECORDING = "landfall.dev.recording";
-
     private static final Duration LONGEST_OPENING = Duration.ofSeconds(20);
 
     @Option(names = "--port", paramLabel = "P", description = "Where to listen (${DEFAULT-VALUE}). 0 is any free port.")
@@ -93,8 +90,6 @@ public final class DevCommand implements Callable<Integer> {
                 System.err.println("landfall: could not delete " + root + ": " + e.getMessage());
             }
         }
-        if (!Boolean.getBoolean(RECORDING)) {
-            Halt.exit(exitCode);
-        }
+        Halt.exitUnlessRecorded(exitCode);
     }
 }
