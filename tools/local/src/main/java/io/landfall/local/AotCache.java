@@ -19,7 +19,8 @@ import java.util.stream.Stream;
 
 /// Makes one of the JDK's ahead-of-time caches, from a recording of a JVM at work.
 ///
-/// Invariant: the file is absent, whole, or empty. An empty one says that making it failed, so that no start tries again.
+/// Invariant: the file is absent, whole, or empty. An empty one says that making it failed, so that no start tries
+/// again.
 ///
 /// @param file in a folder of its own. The launcher names it after the JDK and the jars, since it fits no others
 /// @param flags of the JVM that is recorded
@@ -68,8 +69,8 @@ public record AotCache(Path file, List<String> flags) {
     }
 
     private boolean create(Path recording, Path draft) throws IOException, InterruptedException {
-        Process creating = java(
-                        List.of("-XX:AOTMode=create", "-XX:AOTConfiguration=" + recording, "-XX:AOTCache=" + draft))
+        Process creating = java(List.of(
+                        "-XX:AOTMode=create", "-XX:AOTConfiguration=" + recording, "-XX:AOTCache=" + draft))
                 .redirectOutput(Redirect.DISCARD)
                 .start();
         if (!creating.waitFor(LONGEST_STEP)) {

@@ -48,8 +48,9 @@ public final class NodeCache {
                 var _ = make();
             }
         } catch (IOException e) {
-            System.err.println("landfall: nodes will be slower in their first failure, since they could not be trained ("
-                    + e + "). LANDFALL_CACHE names another folder for the result.");
+            System.err.println(
+                    "landfall: nodes will be slower in their first failure, since they could not be trained (" + e
+                            + "). LANDFALL_CACHE names another folder for the result.");
         }
     }
 

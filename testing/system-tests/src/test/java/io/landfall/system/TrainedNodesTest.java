@@ -1,0 +1,108 @@
+package io.landfall.system;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.local.FreePorts;
+import io.landfall.local.LocalCluster;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// The ahead-of-time cache of a node, as the launcher makes and uses it.
+class TrainedNodesTest {
+    private static final String NOTICE = "training this build";
+
+    @TempDir
+    Path temp;
+
+    @Test
+    void theFirstStartTrainsAndLaterOnesUseTheResultUnlessItIsDamaged() throws IOException {
+        Path dir = temp.resolve("cluster");
+        Path cache = temp.resolve("cache");
+        assertThat(landfall(cache, "cluster", "up", "--dir", dir, "--base-port", FreePorts.base())
+                        .succeeded()
+                        .err())
+                .contains(NOTICE)
+                .doesNotContain("could not be trained");
+        LocalCluster nodes = LocalCluster.open(dir);
+        try {
+            Path file = onlyLargeFileIn(cache);
+            assertThat(nodes.members()).allMatch(node -> hasMapped(nodes, node, file));
+            assertThat(ProcessHandle.allProcesses()
+                            .map(process -> process.info().commandLine()))
+                    .as("what the training left running")
+                    .noneMatch(line -> line.orElse("").contains(file.resolveSibling("training") + "/"));
+
+            landfall(cache, "cluster", "down", "--dir", dir).succeeded();
+            assertThat(landfall(cache, "torture", "--scenario=crashes", "--seconds=10", "--rate=100")
+                            .succeeded()
+                            .err())
+                    .doesNotContain(NOTICE);
+
+            try (FileChannel damaged = FileChannel.open(file, WRITE)) {
+                for (long at = 1 << 20; at < damaged.size(); at += 1 << 20) {
+                    damaged.write(ByteBuffer.wrap(new byte[] {1, 2, 3, 4, 5, 6, 7, 8}), at);
+                }
+            }
+            assertThat(landfall(cache, "cluster", "up", "--dir", dir)
+                            .succeeded()
+                            .err())
+                    .doesNotContain(NOTICE);
+            assertThat(nodes.members()).noneMatch(node -> hasMapped(nodes, node, file));
+        } finally {
+            NodeLogs.collectAndDestroy(nodes);
+        }
+    }
+
+    @Test
+    void helpAndWrongOptionsWaitForNoTraining() {
+        Path cache = temp.resolve("cache");
+        assertThat(landfall(cache, "node", "--help").succeeded().err()).isEmpty();
+        assertThat(landfall(cache, "node", "--no-such-option").err()).doesNotContain(NOTICE);
+        assertThat(cache).doesNotExist();
+    }
+
+    @Test
+    void nodesStartThoughTheCacheCannotBeWritten() throws IOException {
+        Path dir = temp.resolve("cluster");
+        Path cache = Files.createFile(temp.resolve("a-file")).resolve("cache");
+        Command.Result up = landfall(cache, "cluster", "up", "--dir", dir, "--base-port", FreePorts.base());
+        NodeLogs.collectAndDestroy(LocalCluster.open(dir));
+
+        assertThat(up.succeeded().err()).contains("could not be trained", "LANDFALL_CACHE");
+    }
+
+    private static Path onlyLargeFileIn(Path cache) throws IOException {
+        try (Stream<Path> files = Files.walk(cache)) {
+            List<Path> large =
+                    files.filter(file -> file.toFile().length() > 1 << 20).toList();
+            assertThat(large).hasSize(1);
+            return large.getFirst();
+        }
+    }
+
+    private static boolean hasMapped(LocalCluster nodes, int node, Path file) {
+        return Command.run(Map.of(), "cat", "/proc/" + nodes.node(node).pid() + "/maps")
+                .succeeded()
+                .out()
+                .contains(file.toString());
+    }
+
+    private static Command.Result landfall(Path cache, Object... arguments) {
+        return Command.run(
+                Map.of(
+                        "LANDFALL_CACHE", cache.toString(),
+                        "LANDFALL_TRAINING", "on",
+                        "LANDFALL_NODE_JAVA_OPTS", "-Xmx512m -XX:ActiveProcessorCount=2"),
+                Stream.concat(Stream.of(Command.LANDFALL), Stream.of(arguments).map(String::valueOf))
+                        .toArray(String[]::new));
+    }
+}
