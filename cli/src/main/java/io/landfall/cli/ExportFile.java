@@ -12,6 +12,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.landfall.server.common.ClusterIdentity;
 import io.landfall.server.process.ExportedKey;
+import io.landfall.server.process.HeldBlock;
 import io.landfall.server.process.OwnerOnly;
 import io.landfall.server.process.StagedVerdicts;
 import io.landfall.server.process.UnderWay;
@@ -23,10 +24,12 @@ import java.io.Writer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /// One collection's keys, as `export` writes them and `import` reads them: one JSON object to a line.
@@ -39,8 +42,22 @@ import java.util.stream.Stream;
 /// ```
 ///
 /// The digest covers every earlier line with its newline. The same folder always gives the same file.
-record ExportFile(Path path, int format, Origin origin, List<UnderWay> underWay, long keys, String sha256) {
+///
+/// @param held the blocks of convoys that the copy holds, each on a line after the pages
+/// @param landed those of them that the origin, the facts and [#readAgain] include
+record ExportFile(
+        Path path,
+        int format,
+        Origin origin,
+        List<UnderWay> underWay,
+        long keys,
+        String sha256,
+        List<HeldBlock> held,
+        List<HeldBlock> landed) {
     static final int FORMAT = 5;
+
+    /// The same with records of convoys. Only a file that has one says so, and the two go together in an import.
+    private static final int WITH_CONVOYS = 6;
 
     /// No earlier one has all that settles outcomes.
     static final int FIRST_WITH_OUTCOMES = 4;
@@ -79,13 +96,26 @@ record ExportFile(Path path, int format, Origin origin, List<UnderWay> underWay,
             Consumer<Consumer<ExportedKey>> entries,
             Consumer<ObjIntConsumer<byte[]>> pages)
             throws IOException {
+        return write(path, origin, underWay, entries, pages, List::of);
+    }
+
+    /// @param release is called after the others
+    static ExportFile write(
+            Path path,
+            Origin origin,
+            List<UnderWay> underWay,
+            Consumer<Consumer<ExportedKey>> entries,
+            Consumer<ObjIntConsumer<byte[]>> pages,
+            Supplier<List<HeldBlock>> release)
+            throws IOException {
+        boolean hasConvoys = underWay.stream().anyMatch(UnderWay.Convoy.class::isInstance);
         Path draft = path.resolveSibling(path.getFileName() + ".unfinished");
         ExportFile written;
         Files.deleteIfExists(draft);
         try (Writer out = Files.newBufferedWriter(Files.createFile(draft, OwnerOnly.FILE))) {
             Digest digest = new Digest();
             String header = JSON.createObjectNode()
-                    .put("landfallExport", FORMAT)
+                    .put("landfallExport", hasConvoys ? WITH_CONVOYS : FORMAT)
                     .put("cluster", origin.cluster)
                     .put("collection", origin.collection)
                     .put("term", origin.term)
@@ -103,7 +133,11 @@ record ExportFile(Path path, int format, Origin origin, List<UnderWay> underWay,
             };
             entries.accept(digest.counting(entry -> lines.accept(ExportLines.of(entry))));
             pages.accept((page, group) -> lines.accept(ExportLines.of(page, group)));
-            written = digest.finish(path, new Header(FORMAT, origin, underWay));
+            List<HeldBlock> held = release.get();
+            for (HeldBlock block : held) {
+                lines.accept(ExportLines.of(block));
+            }
+            written = digest.finish(path, new Header(FORMAT, origin, underWay), held);
             out.write(written.lastLine() + "\n");
         }
         sync(draft);
@@ -131,12 +165,13 @@ record ExportFile(Path path, int format, Origin origin, List<UnderWay> underWay,
             String first = readHeader(path, in);
             Header header = parseHeader(path, first);
             var _ = digest.add(first);
+            List<HeldBlock> held = new ArrayList<>();
             String line = in.readLine();
             for (String next = in.readLine(); next != null; line = next, next = in.readLine()) {
                 String text = String.valueOf(line);
                 var _ = digest.add(text);
                 try {
-                    ExportLines.read(text, digest.counting(keys), pages);
+                    ExportLines.read(text, digest.counting(keys), pages, held::add);
                 } catch (IOException _) {
                     throw refusal(path, "is damaged in line " + digest.lines);
                 }
@@ -144,7 +179,7 @@ record ExportFile(Path path, int format, Origin origin, List<UnderWay> underWay,
             if (line == null || !line.startsWith(LAST_LINE) || !line.endsWith("}")) {
                 throw refusal(path, "is unfinished: it lacks the last line, which has its checksum");
             }
-            ExportFile found = digest.finish(path, header);
+            ExportFile found = digest.finish(path, header, held);
             if (!found.lastLine().equals(line)) {
                 throw refusal(path, "is damaged: its content does not match its checksum");
             }
@@ -153,9 +188,38 @@ record ExportFile(Path path, int format, Origin origin, List<UnderWay> underWay,
     }
 
     void readAgain(Consumer<ExportedKey> entries, ObjIntConsumer<byte[]> pages) throws IOException {
-        if (!read(path, entries, pages).equals(this)) {
+        HeldWrites keysAfter = new HeldWrites(landed, entries);
+        if (!read(path, keysAfter, pages).sha256.equals(sha256)) {
             throw new IOException(path + " was changed while it was being loaded");
         }
+        keysAfter.finish();
+        landed.forEach(block -> block.pages().forEach(page -> pages.accept(page, block.group())));
+    }
+
+    /// @param blocks for each group, the first few that it holds
+    ExportFile landing(List<HeldBlock> blocks) {
+        Origin reached = origin;
+        List<UnderWay> facts = underWay;
+        for (HeldBlock block : blocks) {
+            reached = new Origin(origin.cluster, origin.collection, origin.term, origin.index, block.revision());
+            Stream<UnderWay> kept = facts.stream().filter(fact -> isLedger() && shardOf(fact) != block.group());
+            facts = Stream.concat(kept, block.underWay().stream()).toList();
+        }
+        return new ExportFile(path, format, reached, facts, keys, sha256, held, blocks);
+    }
+
+    /// -1 for a fact that no decision of a shard changes.
+    private static int shardOf(UnderWay fact) {
+        return switch (fact) {
+            case UnderWay.Horizon horizon -> horizon.shard();
+            case UnderWay.Begun begun -> begun.ticket().shard();
+            case UnderWay.Binding binding -> binding.ticket().shard();
+            default -> -1;
+        };
+    }
+
+    boolean isLedger() {
+        return origin.collection.equals(LEDGER);
     }
 
     int group() {
@@ -194,7 +258,7 @@ record ExportFile(Path path, int format, Origin origin, List<UnderWay> underWay,
         try {
             JsonNode header = JSON.readTree(line);
             return new Header(
-                    header.path("landfallExport").asInt(),
+                    Math.min(header.path("landfallExport").asInt(), FORMAT),
                     origin(path, header),
                     ExportLines.underWay(header.path("underWay")));
         } catch (JacksonException | InvalidProtocolBufferException _) {
@@ -204,10 +268,10 @@ record ExportFile(Path path, int format, Origin origin, List<UnderWay> underWay,
 
     private static Origin origin(Path path, JsonNode header) throws IOException {
         int format = header.path("landfallExport").asInt();
-        if (format < 1 || format > FORMAT) {
+        if (format < 1 || format > WITH_CONVOYS) {
             throw new IOException(
                     "%s has format %d, and this version reads up to format %d: run the version that wrote it"
-                            .formatted(path, format, FORMAT));
+                            .formatted(path, format, WITH_CONVOYS));
         }
         return new Origin(
                 header.path("cluster").asText(),
@@ -244,14 +308,16 @@ record ExportFile(Path path, int format, Origin origin, List<UnderWay> underWay,
             return whole;
         }
 
-        ExportFile finish(Path path, Header header) {
+        ExportFile finish(Path path, Header header, List<HeldBlock> held) {
             return new ExportFile(
                     path,
                     header.format,
                     header.origin,
                     header.underWay,
                     keys,
-                    hasher.hash().toString());
+                    hasher.hash().toString(),
+                    held,
+                    List.of());
         }
     }
 }

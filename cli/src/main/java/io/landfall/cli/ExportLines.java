@@ -11,6 +11,8 @@ import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.protobuf.Message;
 import com.google.protobuf.util.JsonFormat;
 import io.landfall.api.BackupCatalog;
@@ -18,9 +20,11 @@ import io.landfall.api.Entry;
 import io.landfall.api.Part;
 import io.landfall.api.Put;
 import io.landfall.server.process.ExportedKey;
+import io.landfall.server.process.HeldBlock;
 import io.landfall.server.process.UnderWay;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
@@ -47,6 +51,7 @@ final class ExportLines {
         @JsonSubTypes.Type(name = "dropped", value = UnderWay.Dropped.class),
         @JsonSubTypes.Type(name = "target", value = UnderWay.Target.class),
         @JsonSubTypes.Type(name = "staged", value = UnderWay.Staged.class),
+        @JsonSubTypes.Type(name = "convoy", value = UnderWay.Convoy.class),
         @JsonSubTypes.Type(name = "counter", value = UnderWay.Counter.class),
         @JsonSubTypes.Type(name = "standing", value = UnderWay.Standing.class),
         @JsonSubTypes.Type(name = "forgotten", value = UnderWay.Forgotten.class),
@@ -114,8 +119,44 @@ final class ExportLines {
                 .toString();
     }
 
+    static String of(HeldBlock held) throws IOException {
+        ObjectNode line = JSON.createObjectNode()
+                .put("held", held.block())
+                .put("group", held.group())
+                .put("revision", held.revision())
+                .putRawValue("underWay", new RawValue(of(held.underWay())));
+        held.written().forEach(line.putArray("written")::add);
+        held.keys().stream().map(ExportLines::of).forEach(line.putArray("keys")::add);
+        held.pages().forEach(line.putArray("records")::add);
+        return line.toString();
+    }
+
+    private static HeldBlock heldBlock(JsonNode line) throws IOException {
+        List<ExportedKey> keys = new ArrayList<>();
+        for (JsonNode key : line.path("keys")) {
+            keys.add(key(key.asText()));
+        }
+        List<byte[]> pages = new ArrayList<>();
+        for (JsonNode page : line.path("records")) {
+            pages.add(page.binaryValue());
+        }
+        return new HeldBlock(
+                line.path("group").asInt(),
+                line.path("held").asLong(),
+                line.path("revision").asLong(),
+                underWay(line.path("underWay")),
+                line.path("written").valueStream().map(JsonNode::asText).toList(),
+                keys,
+                pages);
+    }
+
     /// Passes a line between the first and the last to the visitor of its kind.
-    static void read(String line, Consumer<ExportedKey> keys, ObjIntConsumer<byte[]> pages) throws IOException {
+    static void read(String line, Consumer<ExportedKey> keys, ObjIntConsumer<byte[]> pages, Consumer<HeldBlock> held)
+            throws IOException {
+        if (line.startsWith("{\"held\":")) {
+            held.accept(heldBlock(JSON.readTree(line)));
+            return;
+        }
         if (!line.startsWith("{\"group\":")) {
             keys.accept(key(line));
             return;

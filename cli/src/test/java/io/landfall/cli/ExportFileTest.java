@@ -154,8 +154,8 @@ class ExportFileTest {
         String text = Files.readString(path);
         Files.writeString(path, text.substring(text.indexOf('\n') + 1));
         assertRefused(Files.readAllBytes(path), ".* is not a file that `landfall export --to` wrote.*");
-        Files.writeString(path, text.replace("Export\":5", "Export\":6"));
-        assertRefused(Files.readAllBytes(path), ".* has format 6.* run the version that wrote it");
+        Files.writeString(path, text.replace("Export\":5", "Export\":7"));
+        assertRefused(Files.readAllBytes(path), ".* has format 7.* run the version that wrote it");
     }
 
     private void assertRefused(byte[] content, String pattern) throws IOException {

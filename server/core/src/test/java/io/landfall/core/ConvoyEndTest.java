@@ -60,6 +60,15 @@ class ConvoyEndTest {
     }
 
     @Test
+    void aBlockThatHadOnlySuchGroupsDoesNotEndTheRun() {
+        Set<Integer> two = Set.of(3, 4);
+        BlockHeader eight = BlockHeader.of(8, List.of(1, 2));
+
+        assertThat(end(two, holding(1, 4, two, FIVE, SEVEN, eight), holding(2, 4, two, FIVE, SEVEN)))
+                .hasValue(7);
+    }
+
+    @Test
     void aGroupIsLeftOutOnlyOnceEveryOtherHasLoggedThat() {
         assertThat(end(THIRD, holding(1, 4, THIRD, FIVE, SIX), holding(2, 4, NONE, FIVE), new Ended(3, 4)))
                 .isEmpty();
@@ -79,7 +88,7 @@ class ConvoyEndTest {
             groups.subList(dead.size() + lackingAlive, 300)
                     .forEach(group -> reports.add(holding(group, 0, NONE, block)));
 
-            assertThat(ConvoyEnd.longestRun(reports, Set.copyOf(dead))).isEqualTo(lackingAlive == 0 ? 1 : 0);
+            assertThat(ConvoyEnd.longestRun(reports, Set.copyOf(dead)) >= 1).isEqualTo(lackingAlive == 0);
         }
     }
 

@@ -148,6 +148,19 @@ public final class OfflineCollection extends OfflineReplica<CollectionReplica> {
         visitor.accept(page.toArray());
     }
 
+    /// One page of [#writers], with those of the revisions after that one.
+    public static byte[] writersAfter(GroupRows.View rows, long revision) {
+        Encoder page = new Encoder();
+        long after = revision;
+        while (CommitHistory.changes(rows, new ToCollection.ListChanges(after, PAGE, false), SizeLimits.USUAL)
+                        instanceof ToGateway.Changes found
+                && !found.changes().isEmpty()) {
+            found.changes().forEach(change -> page.number(change.revision()).bytes(change.transaction()));
+            after = found.changes().getLast().revision();
+        }
+        return page.toArray();
+    }
+
     /// For each recent ticket, how its part has ended here, or ends if it never lands.
     public SortedMap<Ticket, PartState> standings() {
         SortedMap<Ticket, PartState> ends = new TreeMap<>();

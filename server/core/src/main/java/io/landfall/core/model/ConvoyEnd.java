@@ -2,12 +2,12 @@ package io.landfall.core.model;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 
 /// Finds the last block of a convoy that counts, for a recovery and for an import alike.
 ///
@@ -49,7 +49,7 @@ public final class ConvoyEnd {
     /// end counts as a mark.
     public static long longestRun(Collection<? extends ConvoyReport> reports, Set<Integer> without) {
         long end = 0;
-        Map<Long, Lacking> blocks = new HashMap<>();
+        NavigableMap<Long, Lacking> blocks = new TreeMap<>();
         for (ConvoyReport report : reports) {
             if (without.contains(report.group())) {
                 continue;
@@ -64,6 +64,14 @@ public final class ConvoyEnd {
                     blocks.put(block.number(), new Lacking(before.groups - 1, digest));
                 }
             }
+        }
+        if (without.size() > 1) {
+            // A block that nobody here holds may have had only such groups, so only one that is held can end the run.
+            return blocks.tailMap(end, false).entrySet().stream()
+                    .filter(block -> !areAllAmong(block.getValue(), without))
+                    .map(block -> block.getKey() - 1)
+                    .findFirst()
+                    .orElse(Long.MAX_VALUE);
         }
         while (blocks.get(end + 1) instanceof Lacking next && areAllAmong(next, without)) {
             end++;

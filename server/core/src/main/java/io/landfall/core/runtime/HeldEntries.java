@@ -86,6 +86,12 @@ final class HeldEntries {
         return record != null && record.roster.id().equals(convoy) && raiseMark(record, settled);
     }
 
+    long releaseNext() {
+        long block = requireNonNull(held.element().block).number();
+        var _ = raiseMark(requireNonNull(records.current()), block);
+        return block;
+    }
+
     private void join(Roster roster) {
         if (holdsShares()) {
             throw new IllegalStateException("convoy " + roster.id() + " is joined while another's shares are held");
@@ -148,7 +154,7 @@ final class HeldEntries {
         return true;
     }
 
-    void end(ConvoyId convoy, long lastBlock) {
+    private void end(ConvoyId convoy, long lastBlock) {
         ConvoyRecords.Record record = records.find(convoy);
         if (record == null) {
             return;

@@ -2,7 +2,11 @@ package io.landfall.core.runtime;
 
 import io.landfall.core.message.Message;
 import io.landfall.core.message.ReplyAddress;
+import io.landfall.core.model.ConvoyId;
+import io.landfall.core.model.ConvoyReport;
+import io.landfall.core.model.Roster;
 import io.landfall.core.wire.Bytes;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -32,6 +36,27 @@ public abstract class OfflineReplica<R extends Replica> {
             index = entryIndex;
             term = entryTerm;
         }
+    }
+
+    /// The convoys of which it has a record, oldest first.
+    public List<Roster> convoys() {
+        return replica.convoys();
+    }
+
+    /// Of one of the [#convoys]. Nothing more will be logged here, so it reports from any term.
+    public ConvoyReport report(ConvoyId convoy) {
+        return replica.held()
+                .report(convoy, replica.context.group(), Integer.MAX_VALUE)
+                .orElseThrow();
+    }
+
+    public boolean holdsShares() {
+        return replica.holdsShares();
+    }
+
+    /// Applies the first share that it holds, and the plain decisions behind it. Returns the number of its block.
+    public long releaseNext() {
+        return replica.held().releaseNext();
     }
 
     public void save(GroupRows.Writer rows) {

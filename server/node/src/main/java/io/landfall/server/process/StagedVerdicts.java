@@ -83,6 +83,7 @@ public final class StagedVerdicts {
                         UnderWay.Horizon _,
                         UnderWay.Log _,
                         UnderWay.Counter _,
+                        UnderWay.Convoy _,
                         UnderWay.Dropped _,
                         UnderWay.Target _,
                         UnderWay.Restore _,

@@ -4,7 +4,9 @@ import io.landfall.api.BackupCatalog;
 import io.landfall.api.Part;
 import io.landfall.core.ledger.BeginRecord;
 import io.landfall.core.ledger.OfflineShard;
+import io.landfall.core.model.ConvoyReport;
 import io.landfall.core.model.PartState;
+import io.landfall.core.model.Roster;
 import io.landfall.core.model.Ticket;
 import io.landfall.core.model.TransactionId;
 import io.landfall.core.model.TransactionOutcome;
@@ -44,6 +46,27 @@ public sealed interface UnderWay {
     record Staged(Ticket ticket, String id, boolean atomic, boolean revoked, Part part) implements UnderWay {
         public TransactionId parsedId() {
             return TransactionId.parse(Bytes.of(id));
+        }
+    }
+
+    /// The group's record of a convoy. Of several, the oldest comes first.
+    ///
+    /// @param record a [Roster] and a [ConvoyReport] in Base64
+    record Convoy(int group, String record) implements UnderWay {
+        public static Convoy of(Roster roster, ConvoyReport report) {
+            Encoder out = roster.write(new Encoder());
+            report.write(out);
+            return new Convoy(report.group(), Base64.getEncoder().encodeToString(out.toArray()));
+        }
+
+        public Roster roster() {
+            return Roster.read(new Decoder(Base64.getDecoder().decode(record)));
+        }
+
+        public ConvoyReport report() {
+            Decoder in = new Decoder(Base64.getDecoder().decode(record));
+            var _ = Roster.read(in);
+            return ConvoyReport.read(in);
         }
     }
 
