@@ -23,12 +23,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// Asks the groups of each convoy that is over how it ends, and again until all have the end. It asks once for all the
-/// groups that this node leads, so the questions grow with the roster and not with its square. Any thread may call.
+/// groups that this node leads, so the questions grow with the roster and not with its square.
 public final class ConvoyEnds {
     private static final Logger LOG = LoggerFactory.getLogger(ConvoyEnds.class);
 
@@ -56,7 +55,7 @@ public final class ConvoyEnds {
     /// A convoy that cannot end, or be forgotten, until some groups answer.
     ///
     /// @param stopped the groups that this node leads, and that serve nothing meanwhile
-    public record Wait(ConvoyId convoy, List<Integer> awaited, List<Integer> stopped, long millis) {}
+    public record Wait(List<Integer> awaited, List<Integer> stopped, long millis) {}
 
     private record Question(long sentNanos, int route) {}
 
@@ -72,6 +71,8 @@ public final class ConvoyEnds {
         leaders = services.leaderCache();
     }
 
+    /// Any thread may call.
+    ///
     /// @param own the report of the seeker's group
     void seek(Roster roster, ConvoyReport own, Seeker seeker) {
         loop.execute(() -> {
@@ -93,14 +94,13 @@ public final class ConvoyEnds {
         }
     }
 
-    /// Those that have lasted longer than an election.
-    public CompletableFuture<List<Wait>> waits() {
-        return CompletableFuture.supplyAsync(
-                () -> searches.values().stream()
-                        .filter(Search::isOverdue)
-                        .map(Search::waiting)
-                        .toList(),
-                loop);
+    /// Those that have lasted longer than an election. Call on the first loop.
+    List<Wait> waits() {
+        return searches.values().stream()
+                .filter(Search::isOverdue)
+                .map(Search::waiting)
+                .filter(wait -> !wait.awaited.isEmpty())
+                .toList();
     }
 
     private final class Search {
@@ -229,7 +229,7 @@ public final class ConvoyEnds {
                     stopped.add(group);
                 }
             }
-            return new Wait(roster.id(), awaited, stopped, NANOSECONDS.toMillis(loop.nanoTime() - beganNanos));
+            return new Wait(awaited, stopped, NANOSECONDS.toMillis(loop.nanoTime() - beganNanos));
         }
     }
 }

@@ -91,6 +91,13 @@ final class ConvoyRecovery {
         return whenNothingIsHeld != null;
     }
 
+    ConvoyBacklog backlog() {
+        long past = replica.convoys().stream()
+                .filter(roster -> replica.report(roster.id()).isPresent())
+                .count();
+        return new ConvoyBacklog(replica.holdsShares() ? 1 : 0, (int) past, List.of());
+    }
+
     /// While all of a convoy's groups have the same voters, the loss of whole nodes leaves none waiting for another.
     boolean pinsVoters() {
         return replica.convoys().stream()

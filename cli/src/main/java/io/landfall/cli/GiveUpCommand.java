@@ -1,0 +1,49 @@
+package io.landfall.cli;
+
+import io.landfall.api.GiveUpRequest;
+import io.landfall.api.NodeInfo;
+import io.landfall.local.Admins;
+import io.landfall.local.ClusterException;
+import io.landfall.local.Health;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "give-up",
+        description = {
+            "Gives up a group that is dead for good, so that the groups which wait for it serve again.",
+            "It NEVER SERVES AGAIN, even if its members come back. Their disks keep what they have, for `export`.",
+            "It is refused unless status says that a convoy is waiting for that group."
+        },
+        footer = "%nExample: landfall give-up orders --for-good")
+final class GiveUpCommand implements Runnable {
+    @Parameters(paramLabel = "GROUP", description = "A collection or a ledger shard, as status names it.")
+    String group = "";
+
+    @Option(names = "--for-good", required = true, description = "Confirms that nothing will bring it back.")
+    boolean forGood;
+
+    @Mixin
+    ClusterOption cluster = new ClusterOption();
+
+    @Override
+    public void run() {
+        if (!forGood) {
+            throw new ClusterException("nothing was given up: confirm it with --for-good");
+        }
+        try (Admins admins = new Admins()) {
+            Health health = Health.ask(admins, cluster.addresses());
+            ConvoyAdvice convoys = new ConvoyAdvice(health);
+            if (!convoys.givenUp().contains(group)) {
+                NodeInfo waiting = convoys.nodeThatWaitsFor(group)
+                        .orElseThrow(() -> new ClusterException("no convoy is waiting for '" + Words.printable(group)
+                                + "', so nothing was given up: `landfall status` names the groups that are awaited"));
+                var _ = admins.at(waiting.getApi())
+                        .giveUp(GiveUpRequest.newBuilder().setGroup(group).build());
+            }
+            System.out.println(group + " is given up. The groups that waited only for it serve again within seconds.");
+        }
+    }
+}
