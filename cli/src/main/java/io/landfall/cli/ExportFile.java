@@ -202,20 +202,10 @@ record ExportFile(
         List<UnderWay> facts = underWay;
         for (HeldBlock block : blocks) {
             reached = new Origin(origin.cluster, origin.collection, origin.term, origin.index, block.revision());
-            Stream<UnderWay> kept = facts.stream().filter(fact -> isLedger() && shardOf(fact) != block.group());
+            Stream<UnderWay> kept = facts.stream().filter(fact -> isLedger() && !block.replacesInALedger(fact));
             facts = Stream.concat(kept, block.underWay().stream()).toList();
         }
         return new ExportFile(path, format, reached, facts, keys, sha256, held, blocks);
-    }
-
-    /// -1 for a fact that no decision of a shard changes.
-    private static int shardOf(UnderWay fact) {
-        return switch (fact) {
-            case UnderWay.Horizon horizon -> horizon.shard();
-            case UnderWay.Begun begun -> begun.ticket().shard();
-            case UnderWay.Binding binding -> binding.ticket().shard();
-            default -> -1;
-        };
     }
 
     boolean isLedger() {

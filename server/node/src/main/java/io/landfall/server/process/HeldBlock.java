@@ -17,4 +17,14 @@ public record HeldBlock(
         List<UnderWay> underWay,
         List<String> written,
         List<ExportedKey> keys,
-        List<byte[]> pages) {}
+        List<byte[]> pages) {
+    /// Whether that fact of [StoppedNode#ledger] is one that this shard's decisions can change.
+    public boolean replacesInALedger(UnderWay fact) {
+        return switch (fact) {
+            case UnderWay.Horizon horizon -> horizon.shard() == group;
+            case UnderWay.Begun begun -> begun.ticket().shard() == group;
+            case UnderWay.Binding binding -> binding.ticket().shard() == group;
+            default -> false;
+        };
+    }
+}
