@@ -12,13 +12,13 @@ import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 
 /// Sorts exported keys into the passes of an import. An expiry may fire as soon as it is set, and its add creates a
-/// missing key. So none that adds is set until every key that is added to has been loaded. And an add cancels
-/// its counter's expiry, so no counter gets one until every key that adds to it has been loaded.
+/// missing key. So none that adds can fire until every key that is added to has been loaded. And a counter's time
+/// does not begin until every key that adds to it has been loaded.
 final class ExpiryOrder {
     enum Role {
         /// Loaded first, with its expiry if it has one.
         PLAIN,
-        /// Loaded first, and given its expiry in the last pass. Such keys may form a cycle, so no order would do.
+        /// Loaded first, and given its `ttl` in the last pass. Such keys may form a cycle, so no order would do.
         EXPIRING_COUNTER,
         /// Loaded second.
         ONLY_ADDS

@@ -1,6 +1,7 @@
 package io.landfall.cli;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.util.Durations;
 import io.landfall.api.Action;
 import io.landfall.api.Check;
 import io.landfall.api.Entry;
@@ -25,7 +26,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 
 /// Loads keys into collections, a batch of one collection's keys to a transaction.
 ///
@@ -37,6 +37,8 @@ final class Importer {
     private static final int BATCH_BYTES = 256 << 10;
     private static final int BATCHES_IN_FLIGHT = 32;
     private static final int DIGEST_CHARS = 16;
+
+    private static final com.google.protobuf.Duration DEFERRED_TTL = Durations.fromDays(RequestLimits.TTL.toDays());
 
     private static final Duration PAUSE = Duration.ofMillis(100);
     private static final Duration BETWEEN_REPORTS = Duration.ofSeconds(1);
@@ -140,7 +142,12 @@ final class Importer {
         return targets.getLast();
     }
 
-    /// Sets the expiries of keys that [#into] has loaded without them, under the same digest.
+    /// What a counter has until every key is loaded. A lapse's add keeps it, and any other write ends it or is refused.
+    static Put deferred(Put expiry) {
+        return expiry.toBuilder().setTtl(DEFERRED_TTL).build();
+    }
+
+    /// Sets the expiries of keys that [#into] has loaded with [#deferred] ones, under the same digest.
     Target expiriesOf(String collection, String digest) {
         String loader = namePrefix(digest);
         targets.add(new Target(
@@ -199,20 +206,18 @@ final class Importer {
         }
     }
 
-    /// Leaves out a key that was written since it was loaded: any write cancels an expiry, and a put would undo it.
+    /// Leaves out a key whose expiry a write has ended or replaced since it was loaded, since a put would undo that.
+    /// One that only lapses have added to keeps their sum.
     ///
     /// @param loader how the IDs of the transactions that loaded the keys start
     private Part putsIfUnchanged(String collection, String loader, List<Entry> entries, Map<ByteString, Put> expiries) {
         List<String> wanted = entries.stream().map(Entry::getKey).toList();
-        Map<String, Long> revisions = landfall.read(collection, wanted).getEntriesList().stream()
-                .filter(found -> found.getTransaction().startsWith(loader))
-                .collect(Collectors.toMap(Entry::getKey, Entry::getRevision));
         Part.Builder part = Part.newBuilder().setCollection(collection);
-        for (Entry entry : entries) {
-            Long revision = revisions.get(entry.getKey());
-            if (revision != null) {
-                part.addChecks(Check.newBuilder().setKey(entry.getKey()).setRevision(revision));
-                part.addActions(put(collection, entry, expiries));
+        for (Entry found : landfall.read(collection, wanted).getEntriesList()) {
+            if (found.getTransaction().startsWith(loader)
+                    || found.getExpiry().getTtl().equals(DEFERRED_TTL)) {
+                part.addChecks(Check.newBuilder().setKey(found.getKey()).setRevision(found.getRevision()));
+                part.addActions(put(collection, found, expiries));
             }
         }
         return part.build();

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.landfall.api.Action;
 import io.landfall.api.Entry;
 import io.landfall.api.Put;
+import io.landfall.core.model.LapseNames;
+import io.landfall.core.wire.Bytes;
 import io.landfall.server.process.ExportedKey;
 import io.landfall.server.process.StagedVerdicts.Verdict;
 import io.landfall.server.process.UnderWay.Staged;
@@ -83,15 +85,16 @@ final class StagedWrites implements Consumer<ExportedKey> {
     private void apply(ExportedKey stored, List<Write> own) {
         ExportedKey key = stored;
         for (Write write : own) {
-            key = after(key.entry(), write);
+            key = after(key, write);
         }
         if (key.entry().getValueCase() != Entry.ValueCase.VALUE_NOT_SET) {
             next.accept(key);
         }
     }
 
-    /// Any write ends the key's expiry. It gets no revision, since it has not landed.
-    private static ExportedKey after(Entry before, Write write) {
+    /// Any write but a lapse's add ends the key's expiry. It gets no revision, since it has not landed.
+    private static ExportedKey after(ExportedKey stored, Write write) {
+        Entry before = stored.entry();
         Entry.Builder entry = Entry.newBuilder().setKey(before.getKey()).setTransaction(write.transaction);
         Put put = write.action.getPut();
         switch (put.getValueCase()) {
@@ -102,6 +105,9 @@ final class StagedWrites implements Consumer<ExportedKey> {
         }
         if (write.action.hasAdd()) {
             entry.setInt(before.getInt() + write.action.getAdd().getDelta());
+            if (LapseNames.homeOf(Bytes.of(write.transaction)).isPresent()) {
+                return new ExportedKey(entry.build(), stored.expiry());
+            }
         }
         return new ExportedKey(
                 entry.build(), put.toBuilder().clearKey().clearValue().build());

@@ -4,7 +4,6 @@ import static io.landfall.simulator.ExpiryTest.expiry;
 import static io.landfall.simulator.Scene.part;
 import static io.landfall.simulator.Scene.put;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.api.Answer;
 import io.landfall.api.Outcome;
@@ -107,20 +106,6 @@ class ExpiryGuardTest {
 
         assertThat(reserve.get().getOutcome().getOutcome()).isEqualTo(Outcome.Kind.COMMITTED);
         assertRefused(blind.get());
-    }
-
-    /// See "A lapse cancels what its counter would give back" among the known issues.
-    @Test
-    void knownIssueALapseCancelsItsCountersOwnAdds() {
-        scene.commit(part("a", put("sum", 5, GIVES_BACK)));
-        scene.commit(part("a", put("hold", 1, expiry(5, "a", "sum", 1))));
-
-        scene.pass(10);
-        assertThat(scene.keys("a")).containsExactly("sum=6");
-
-        scene.pass(90);
-        assertThatThrownBy(() -> assertThat(scene.keys("b")).containsExactly("lane=2"))
-                .isInstanceOf(AssertionError.class);
     }
 
     @Test

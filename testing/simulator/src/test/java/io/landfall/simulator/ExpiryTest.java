@@ -9,6 +9,7 @@ import com.google.protobuf.TextFormat;
 import io.landfall.api.Outcome;
 import io.landfall.api.Retention;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -210,7 +211,12 @@ class ExpiryTest {
         scene.commit(part("a", put("first", 1, expiry(1, "a", "second", 5)) + put("second", 1, "ttl { seconds: 1 }")));
         scene.pass(10);
 
-        assertThat(scene.keys("a")).singleElement().isIn("second=6", "second=5");
+        assertThat(scene.call("changes { collection: 'a' }").getChanges().getChangesList().stream()
+                        .flatMap(change -> change.getWritesList().stream())
+                        .filter(write -> write.getKey().equals("second"))
+                        .map(write -> write.hasInt() ? String.valueOf(write.getInt()) : "deleted")
+                        .toList())
+                .isIn(List.of("1", "6", "deleted"), List.of("1", "deleted", "5"));
     }
 
     @Test

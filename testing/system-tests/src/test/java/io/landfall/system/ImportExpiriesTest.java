@@ -69,6 +69,12 @@ class ImportExpiriesTest {
                 .hasLineCount(3)
                 .contains("An earlier run had loaded 2.");
         assertThat(values("lanes")).isEqualTo(Map.of("lane", 10L, "open", 1L, "pong", 25L));
+        assertThat(landfall.read("lanes", List.of("lane", "pong")).getEntriesList())
+                .as("counters that a lapse has added to keep their expiries")
+                .allSatisfy(counter -> {
+                    assertThat(counter.getExpiry().getTtl().getSeconds()).isEqualTo(86_400);
+                    assertThat(counter.getExpiry().getOnExpiryCount()).isOne();
+                });
         assertThat(values("invoices")).containsOnlyKeys("invoice");
         assertThat(values("holds")).isEmpty();
     }

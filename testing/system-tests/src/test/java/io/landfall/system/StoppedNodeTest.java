@@ -23,7 +23,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
@@ -128,6 +130,39 @@ class StoppedNodeTest {
             Await.until("the hold has lapsed", () -> client.read(orders, "hold").getRevision() == 0);
             assertThat(client.scan(orders, "").map(Entry::getText)).containsExactly("for good", "was confirmed", "950");
             assertThat(client.read(capacity, "lane").getInt()).isEqualTo(7);
+        } finally {
+            NodeLogs.collectAndDestroy(fresh);
+        }
+    }
+
+    @Test
+    void aLapseThatIsOnlyStagedLeavesItsCounterItsExpiry(@TempDir Path to) {
+        String capacity = cluster.newCollection("capacity");
+        var counter = new Draft()
+                .put(capacity, "sum", 5, Expiry.after(Duration.ofHours(1)).add(capacity, "lane", 7));
+        assertThat(landfall.submit(counter.build("counted"))).isInstanceOf(Outcome.Committed.class);
+        cluster.setFaults(stall(capacity, COMMIT));
+        var hold = new Draft()
+                .put(orders, "hold", 2, Expiry.after(Duration.ofMillis(1)).add(capacity, "sum", 2));
+        assertThat(landfall.submit(hold.build("held"))).isInstanceOf(Outcome.Committed.class);
+        Await.until("the hold has lapsed", () -> landfall.read(orders, "hold").getRevision() == 0);
+        nodes.killAll();
+
+        List<Object> command = new ArrayList<>(List.of("import", "--deadline", "90s"));
+        for (int node : nodes.members()) {
+            var _ = landfall("export", nodes.data(node), orders, capacity, "--to", to.resolve("node-" + node));
+            command.addAll(contents(to.resolve("node-" + node)).keySet());
+        }
+        LocalCluster fresh = LocalCluster.up(to.resolve("new"), TestCluster.settings(5));
+        try (Landfall client = Landfall.connect(fresh.addresses()).withDeadline(Await.LIMIT)) {
+            command.addAll(List.of("--cluster", String.join(",", fresh.addresses())));
+            assertThat(landfall(command.toArray()).succeeded().err()).contains("is only staged in " + capacity);
+
+            Entry sum = client.read(capacity, "sum");
+            assertThat(sum.getInt()).isEqualTo(7);
+            assertThat(sum.getExpiry().getOnExpiryList())
+                    .extracting(add -> add.getKey())
+                    .containsExactly("lane");
         } finally {
             NodeLogs.collectAndDestroy(fresh);
         }
