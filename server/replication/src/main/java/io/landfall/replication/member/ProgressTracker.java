@@ -118,6 +118,16 @@ final class ProgressTracker {
         return live > members.voters().size() / 2;
     }
 
+    /// Whether the leader and the voters that answer and hold that entry make a majority.
+    boolean haveMajorityThrough(Configuration members, long index) {
+        long holders = 1
+                + members.voters().stream()
+                        .map(Peer::new)
+                        .filter(voter -> answeredWithin(voter, TimeoutTicks.QUORUM_TIMEOUT) && holds(voter, index))
+                        .count();
+        return holders > members.voters().size() / 2;
+    }
+
     /// Whether the leader and the voters that keep up are more than a majority.
     boolean haveSpareVoter(Configuration members) {
         long keepingUp = 1

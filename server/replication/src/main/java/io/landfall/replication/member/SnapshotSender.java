@@ -171,8 +171,11 @@ final class SnapshotSender {
             return worker.sharedLog().end() - pin();
         }
 
+        /// The rate protects the groups that serve. One that has no majority without this copy does not wait for it.
         private void whenPaced(int bytes, Runnable task) {
-            if (ration != null || pinnedBytes() > worker.pinnableLogBytes() / 2) {
+            if (ration != null
+                    || pinnedBytes() > worker.pinnableLogBytes() / 2
+                    || member.leadsAndAwaitsAVoter(receiver, pinnedAfter)) {
                 task.run();
             } else {
                 worker.throttleCopy(bytes, task);

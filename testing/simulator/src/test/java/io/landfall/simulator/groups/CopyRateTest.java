@@ -26,6 +26,19 @@ class CopyRateTest {
         assertThat((cluster.world.nowNanos() - start) / 1e9).isBetween(0.8 * seconds, 1.3 * seconds);
     }
 
+    @Test
+    void aGroupThatHasNoMajorityWithoutTheCopyDoesNotWaitForTheRate() {
+        fallBehind();
+        double seconds =
+                (double) cluster.truth(0).last() / HashingMachine.ENTRIES_PER_ROW * ROW_BYTES / BYTES_PER_SECOND;
+        cluster.machine(2).crash();
+        cluster.machine(3).crash();
+        long start = cluster.world.nowNanos();
+        cluster.boot(4);
+        cluster.await("the copy", Duration.ofMinutes(5), () -> cluster.count("catch_ups_by_copy") > 0);
+        assertThat((cluster.world.nowNanos() - start) / 1e9).isLessThan(0.3 * seconds);
+    }
+
     /// Many copies from one node make each page wait like this.
     @Test
     void aCopyIsNotBegunAgainWhileItsSenderHoldsAPageBack() {
