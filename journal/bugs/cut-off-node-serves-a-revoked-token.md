@@ -25,3 +25,16 @@ The node that took it goes on honouring it. Dropping it was weighed, but a node 
 A tester looked at both with a revoked token, half a minute into a cut. They had the collections' names, and no key or ID of a later transaction: such a node leads nothing, so it learns nothing new.
 
 **Tests.** Four scenes in `RevocationTest`, one in `RevokeTest`, and `PermissionsTest.aNodeWithAnOldListOfRevocationsShowsNoLocalCopyAndStillTakesBookings`.
+
+## A second look at the cell
+
+To a cell that hears nothing from outside, two worlds look the same: in one the other nodes are dead and nothing was revoked, and in the other they have revoked a token. It must act alike in both. So any bound on the second is a bound on how long it serves in the first.
+
+| Option | Why not |
+| --- | --- |
+| A lease from the directory, which `token revoke` waits out | Bookings need the directory once in each lease, however long that is |
+| Serve while in touch with most nodes, and have the command reach most | It needs no directory, but a cell of five among ten is never most. Losing the other cell would stop it |
+| Record each revocation in every group | The cell's own groups are the ones that cannot be reached |
+| Refuse only `admin` tokens | They are what mends the cut, with `proceed-without` and `revoke` itself |
+
+A token's own life is such a lease, and the operator chooses it. So nothing was built. P59 said "at every node", and now says where it holds.

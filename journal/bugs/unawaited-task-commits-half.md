@@ -58,6 +58,7 @@ Neither counts references, and "will this callback use `tx`?" has no other answe
 | --- | --- |
 | Node.js: `async_hooks`, to fail if a timer or request that the function began is pending | In a small model, a function of 20 awaits went from 3.6 to 28 µs, and the hooks apply to the whole process. It also flagged an honest `Promise.race` with a timeout, since it cannot see who holds `tx` |
 | A weak reference and a forced collection | It answers the right question, but took 53 ms for each run with a Node.js heap of 37 MB. Java's `System.gc()` also stops the whole process, and may be turned off |
+| Node.js: both, with the hooks as a filter, so that only a function with a pending resource pays for a collection | [A model](../experiments/left-work/filter-then-collect.mjs) caught two of three careless programs, and **failed two of six correct ones**. V8's closures share one context, so an honest timeout keeps `tx` alive if any other closure of the function uses it. An older worker's queue begins no resource, and committed. In two runs on a busy machine, a function of 20 awaits went from 3 to 36 and 38 µs, and one that opens a pooled connection stopped the process for 67 and 75 ms |
 | Java: allow only the function's thread | The error would land in the same future that nobody watches, after the rest had been sent |
 | Java: an inheritable thread-local, to see new threads | It misses a pool's existing threads, and flags a pool that grows |
 
