@@ -42,11 +42,28 @@ A late transaction that used to end partial at once now stays pending for as lon
 
 **What is left.** In three cases nobody can tell the collection of the loss, and the rival counts as landed, which is safe for the serial order:
 
-- Its outcome has expired. The retention counts from the time in its name, so an old name expires as soon as it is lost, and the collection, which asks twice a second, races the deletion of its row. Keeping every loss until all its collections have asked would cost each ordinary loss a round.
+- Before version 15, [its outcome has expired](#a-loss-that-has-expired). The retention counts from the time in its name, so an old name expires as soon as it is lost, and the collection, which asks twice a second, races the deletion of its row. Keeping every loss until all its collections have asked would cost each ordinary loss a round.
 - A collection remembers 4 MiB of pairs of a part and an undecided rival, which is 3,500 to 25,000. Making the next check wait for room would bring the rings back.
 - The cluster is exported meanwhile. A contested part then lands only if its own outcome says so, since the copy may lag.
 
 **Tests.** `ContestTest` has the collection's side, `CoordinatorTest` the other, and `LostRivalTest` and `LateCommitTest` whole nodes. The checker and `ProtocolFuzzTest` no longer accept a lost rival as the reason for a partial.
+
+## A loss that has expired
+
+We had rejected keeping a loss until its collections know, since every loss would pay a round. That was wrong: only a loss *in which a part has committed* can contest anything, and such a loss takes a COMMIT that missed its hold.
+
+| Option | Why, or why not |
+| --- | --- |
+| Send the news once, with the outcome | It ends the race, but not the case of a collection that is cut off |
+| Never expire such a loss | Its row stays for ever, and "expired" would get an exception in every answer |
+| Take an expired name for lost | One that landed expires too, and the serial order would break |
+| **Keep the ticket open until those collections have answered a LOST** | Chosen. An open ticket's name never expires, and a successor repeats the question. Nothing new is stored |
+
+The loss is true before it is recorded, since every part is final and none wrote. The answer waits for no other transaction, so no ring can form.
+
+**Cost.** Such a loss takes one more round, and stays pending while a collection that has just answered its COMMIT is without a majority. No other outcome sends anything new. `contest.pml` has no retention, and was not changed.
+
+**Tests.** `LostRivalTest` keeps the news from the collection until the rival's name is older than the retention, and `CoordinatorTest` changes the coordinator meanwhile.
 
 ## A ring under two coordinators
 

@@ -4,8 +4,11 @@ import static io.landfall.simulator.Scene.part;
 import static io.landfall.simulator.Scene.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.util.Timestamps;
 import io.landfall.api.Outcome;
+import io.landfall.api.Retention;
 import java.util.Arrays;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -41,6 +44,25 @@ class LostRivalTest {
         assertThat(outcome("booking")).isEqualTo(Outcome.Kind.COMMITTED);
     }
 
+    /// No word of the loss gets through until the rival's name is far older than the retention.
+    @Test
+    void itLandsAlthoughThatRivalsNameHasExpired() {
+        var retained =
+                scene.cluster.host(0).nodeService().retain(Scene.parse("outcomes { seconds: 10 }", Retention.class));
+        scene.pass(5);
+        assertThat(retained).isCompleted();
+        long nowMillis = Timestamps.toMillis(
+                scene.submit(part("orders", put("clock", 1, ""))).getOutcome().getTime());
+        contestTheBooking(new UUID((nowMillis << 16) | 0x7000, Long.MIN_VALUE).toString());
+        submit("third", "hold { seconds: 60 } " + write("other"));
+        scene.setFaults("stalls { step: INQUIRE }");
+        scene.pass(60);
+        stallCommits();
+        scene.pass(5);
+
+        assertThat(outcome("booking")).isEqualTo(Outcome.Kind.COMMITTED);
+    }
+
     @Test
     void itIsPartialIfThatRivalLands() {
         contestTheBooking();
@@ -63,11 +85,15 @@ class LostRivalTest {
         assertThat(outcome("booking")).isEqualTo(Outcome.Kind.COMMITTED);
     }
 
-    /// The rival's write is still held up when the booking's COMMIT gets through.
     private void contestTheBooking() {
+        contestTheBooking("rival");
+    }
+
+    /// The rival's write is still held up when the booking's COMMIT gets through.
+    private void contestTheBooking(String rival) {
         stallCommits("lanes", "other");
         submit("booking", "hold {} " + write("orders") + write("lanes"));
-        submit("rival", "hold { seconds: 1 } " + check("lanes") + write("other"));
+        submit(rival, "hold { seconds: 1 } " + check("lanes") + write("other"));
         stallCommits("other");
         scene.pass(3);
         assertThat(scene.count("yielded")).isOne();

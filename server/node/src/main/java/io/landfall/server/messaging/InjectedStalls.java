@@ -50,12 +50,13 @@ public final class InjectedStalls {
             case ToCollection.Pend _ -> Stall.Step.PEND;
             case ToCollection.Step step ->
                 switch (step.verb()) {
-                    case INQUIRE -> Stall.Step.INQUIRE;
+                    case INQUIRE, LOST -> Stall.Step.INQUIRE;
                     case RESTAGE -> Stall.Step.RESTAGE;
                     case COMMIT, FINISH -> Stall.Step.COMMIT;
                     case CANCEL, DISCARD, FREEZE -> Stall.Step.CANCEL;
                     case PEEK -> Stall.Step.STEP_UNSPECIFIED;
                 };
+            case ToLedger.AskLanding _ -> Stall.Step.INQUIRE;
             case ToLedger.PartReply _, ToLedger.Yielded _ -> Stall.Step.PART_REPLY;
             case ToGateway.OutcomeReply _ -> Stall.Step.OUTCOME_REPLY;
             default -> Stall.Step.STEP_UNSPECIFIED;
