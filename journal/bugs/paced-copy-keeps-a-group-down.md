@@ -7,4 +7,6 @@ That seed allows copies 32 KiB a second, eight copies shared it, and after two m
 
 **Fix.** A leader ignores the rate for a voter's copy while too few voters that answer hold the copy's last entry. Catching up from the log already did that. The test there, that nothing has committed lately, would also have freed every idle group's copy, and so every move of a quiet collection.
 
+With that the groups served, but their other members were still being copied when the run's minute was up. The load had padded its keys to make long timers. It now uses more adds for that, and sets half as many rings.
+
 **Test.** `CopyRateTest`.

@@ -18,7 +18,7 @@ import java.util.random.RandomGenerator;
 /// to keep in memory.
 final class ExpiryRingLoad extends SideLoad {
     private static final List<Integer> TTL_MILLIS = List.of(1, 300, 1_000, 2_000);
-    private static final List<String> PADDINGS = List.of("", "x".repeat(400));
+    private static final List<List<String>> PADDINGS = List.of(List.of(), List.of("p", "q", "r"));
     private static final int RECENT = 10;
 
     private static final class Counter {
@@ -56,12 +56,12 @@ final class ExpiryRingLoad extends SideLoad {
 
     @Override
     void act() {
-        if (counters.isEmpty() || random.nextBoolean()) {
+        if (counters.isEmpty() || random.nextInt(4) == 0) {
             setRing();
             return;
         }
         Counter counter = pick(counters.subList(Math.max(0, counters.size() - RECENT), counters.size()));
-        if (counter.committed) {
+        if (counter.committed && !counter.mayBeCancelled && random.nextInt(3) == 0) {
             cancel(counter);
         }
     }
@@ -70,7 +70,7 @@ final class ExpiryRingLoad extends SideLoad {
         List<Counter> ring = new ArrayList<>();
         for (int left = random.nextInt(2, 4); left > 0; left--) {
             String key = "ring/" + counters.size();
-            counters.add(new Counter(pick(collections), key, pick(collections), "own/" + key + pick(PADDINGS)));
+            counters.add(new Counter(pick(collections), key, pick(collections), "own/" + key));
             ring.add(counters.getLast());
         }
         Transaction.Builder transaction = Transaction.newBuilder();
@@ -84,6 +84,7 @@ final class ExpiryRingLoad extends SideLoad {
                     .setCollection(counter.source)
                     .setKey(counter.own)
                     .setDelta(1);
+            pick(PADDINGS).forEach(key -> put.addOnExpiryBuilder().setKey(key));
             part(transaction, counter.source)
                     .addActionsBuilder()
                     .getAddBuilder()
