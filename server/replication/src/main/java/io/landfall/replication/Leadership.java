@@ -1,5 +1,7 @@
 package io.landfall.replication;
 
+import java.util.List;
+
 /// One member's leadership of one term. Call on the group's loop. Calls may overlap, and call back in order.
 ///
 /// Nothing fails: each call either calls back, never from within the call, or [StateMachine#follow] ends the term.
@@ -21,6 +23,16 @@ public interface Leadership {
 
     /// Calls back once a majority has confirmed, after this call, that this member still leads.
     void confirm(Runnable confirmed);
+
+    /// The voters in order, if they are to stay as they are and more than a majority of them keep up. Else none.
+    default List<Integer> votersIfOneIsSpare() {
+        return List.of();
+    }
+
+    /// Ends the term soon, and stands for the next.
+    default void renewTerm() {
+        throw new UnsupportedOperationException("this group has no elections");
+    }
 
     /// Whether this member is about to hand over, so that new work is better left to its successor.
     default boolean isHandingOver() {

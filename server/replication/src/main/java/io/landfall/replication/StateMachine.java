@@ -24,6 +24,7 @@ public interface StateMachine {
     void follow();
 
     /// Whether this leader has work that a successor might not be able to finish. A handover waits a while for it.
+    /// Only a handover that is under way asks, so the state machine may take that as its cue to wind such work up.
     default boolean hasFragileWork() {
         return false;
     }

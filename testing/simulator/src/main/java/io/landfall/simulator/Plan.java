@@ -102,6 +102,10 @@ record Plan(
     ///
     /// @param aboveWrites see [RelaySettings]. A small number has nodes begin and cease to relay all through a run
     Plan relayed(int aboveWrites) {
+        return withSettings(settings.withRelaying(new RelaySettings(0, aboveWrites)));
+    }
+
+    private Plan withSettings(NodeSettings next) {
         return new Plan(
                 nodes,
                 ledgerShards,
@@ -113,8 +117,13 @@ record Plan(
                 faultGap,
                 length,
                 segmentBytes,
-                settings.withRelaying(new RelaySettings(0, aboveWrites)),
+                next,
                 retention);
+    }
+
+    /// The same, with nodes that form convoys.
+    Plan withConvoys() {
+        return withSettings(settings.withConvoys());
     }
 
     /// The same with five founders, few groups and no faults.
@@ -136,7 +145,14 @@ record Plan(
 
     @Override
     public String toString() {
-        return "%d nodes, %d shards, %d collections, %d clients, %d s of %s"
-                .formatted(nodes, ledgerShards, collections.size(), clients, length.toSeconds(), faults);
+        return "%d nodes, %d shards, %d collections, %d clients, %s%d s of %s"
+                .formatted(
+                        nodes,
+                        ledgerShards,
+                        collections.size(),
+                        clients,
+                        settings.protocol().convoys() ? "convoys, " : "",
+                        length.toSeconds(),
+                        faults);
     }
 }

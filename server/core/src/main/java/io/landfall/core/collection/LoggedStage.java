@@ -11,6 +11,8 @@ import java.util.Arrays;
 
 /// What a STAGE logs of its part, read in place: the transaction's header, and then the body.
 ///
+/// A LAND logs the same, with only the ID of the header.
+///
 /// A new key often contains the transaction's name. The header then has an empty name, which no transaction has, and
 /// the body is followed by where in it the name is, and how long.
 final class LoggedStage {
@@ -30,12 +32,23 @@ final class LoggedStage {
 
     /// Reads past it.
     LoggedStage(Decoder in) {
+        this(in, true);
+    }
+
+    /// Reads past what [#writeLanding] has written. It has no [#header].
+    static LoggedStage ofLanding(Decoder in) {
+        return new LoggedStage(in, false);
+    }
+
+    private LoggedStage(Decoder in, boolean hasHeader) {
         bytes = in.buffer();
         headerAt = in.position();
         int ownBytes = in.skipArray();
         int ownAt = in.position() - ownBytes;
         attempt = in.integer();
-        TransactionHeader.skipAfterId(in);
+        if (hasHeader) {
+            TransactionHeader.skipAfterId(in);
+        }
         bodyBytes = in.skipArray();
         bodyAt = in.position() - bodyBytes;
         nameAt = ownBytes > 0 ? ownAt : bodyAt + in.integer();
@@ -43,14 +56,26 @@ final class LoggedStage {
     }
 
     static void write(TransactionHeader header, byte[] body, Encoder out) {
+        write(header, true, body, out);
+    }
+
+    static void writeLanding(TransactionHeader header, byte[] body, Encoder out) {
+        write(header, false, body, out);
+    }
+
+    private static void write(TransactionHeader header, boolean isWhole, byte[] body, Encoder out) {
         byte[] name = header.id().name().array();
         int nameAt = name.length < LEAST_SHARED_BYTES ? -1 : findInKeys(name, body);
-        if (nameAt < 0 && name.length > 0) {
-            header.write(out).array(body);
-        } else {
-            withName(header, Bytes.EMPTY).write(out).array(body);
+        boolean isInBody = nameAt >= 0 || name.length == 0;
+        TransactionHeader logged = isInBody ? withName(header, Bytes.EMPTY) : header;
+        (isWhole ? logged.write(out) : logged.id().write(out)).array(body);
+        if (isInBody) {
             out.number(Math.max(0, nameAt)).number(name.length);
         }
+    }
+
+    TransactionId id() {
+        return new TransactionId(name(), attempt);
     }
 
     TransactionHeader header() {
@@ -75,7 +100,7 @@ final class LoggedStage {
         if (attempt == 1) {
             out.number(nameBytes).raw(bytes, nameAt, nameBytes);
         } else {
-            out.bytes(new TransactionId(name(), attempt).bytes());
+            out.bytes(id().bytes());
         }
         return out.number(bodyBytes).raw(bytes, bodyAt, bodyBytes);
     }

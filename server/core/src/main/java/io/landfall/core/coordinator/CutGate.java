@@ -33,12 +33,21 @@ import org.jspecify.annotations.Nullable;
 /// Invariant: while it is paused, no ticket of an earlier term is open, and no undecided one has a LAST in force.
 /// None of this is logged. An election, or an order that comes too late, only ends the attempt.
 final class CutGate {
+    /// A transaction that a step's report waits for.
+    sealed interface Awaited permits CoordinatedTransaction, FusedTransaction {
+        default void withdrawLast() {}
+
+        default List<Integer> awaitedCollections() {
+            return List.of();
+        }
+    }
+
     private final GroupContext context;
     private final LedgerShard ledger;
     private final TransactionTable transactions;
 
     /// The transactions that the present step's report waits for.
-    private final Set<CoordinatedTransaction> awaited = new LinkedHashSet<>();
+    private final Set<Awaited> awaited = new LinkedHashSet<>();
 
     private long attempt;
 
@@ -95,20 +104,21 @@ final class CutGate {
             case PROBE -> await(CoordinatedTransaction::isInherited);
             case PREPARE -> {
                 await(CoordinatedTransaction::hasLastInForce);
-                awaited.forEach(CoordinatedTransaction::withdrawLast);
+                awaited.forEach(Awaited::withdrawLast);
                 giveUpUnlessOrderedOn(order);
             }
             case PAUSE -> {
                 pause(order.collections());
                 giveUpUnlessOrderedOn(order);
             }
-            case RESUME -> transactions.oldestFirst().forEach(CoordinatedTransaction::advance);
+            case RESUME -> transactions.advanceAll();
         }
         reportIfDone();
     }
 
     private void pause(List<Integer> collections) {
         await(CoordinatedTransaction::isDecided);
+        transactions.joints().oldestFirst().filter(FusedTransaction::isListed).forEach(awaited::add);
         feed = ledger.feed().isOn() ? new Included(ledger.feed().position(), new ArrayList<>()) : null;
         revisions.clear();
         for (int collection : collections) {
@@ -121,7 +131,7 @@ final class CutGate {
     private void repeat(ReplyAddress from) {
         reportIfDone();
         if (step == CutStep.PREPARE) {
-            awaited.forEach(CoordinatedTransaction::withdrawLast);
+            awaited.forEach(Awaited::withdrawLast);
         }
         awaited.stream()
                 .flatMap(transaction -> transaction.awaitedCollections().stream())
@@ -137,7 +147,7 @@ final class CutGate {
     }
 
     /// @param positionBefore that of the feed before the outcome's rows were written
-    void closed(CoordinatedTransaction transaction, TransactionOutcome outcome, long positionBefore) {
+    void closed(Awaited transaction, TransactionOutcome outcome, long positionBefore) {
         if (awaited.isEmpty() || !awaited.remove(transaction)) {
             return;
         }
@@ -145,6 +155,13 @@ final class CutGate {
             include(outcome, positionBefore);
         }
         if (step != CutStep.PAUSE) {
+            reportIfDone();
+        }
+    }
+
+    /// For a joint that was listed, and will not land as one.
+    void abandoned(FusedTransaction joint) {
+        if (awaited.remove(joint) && step != CutStep.PAUSE) {
             reportIfDone();
         }
     }
@@ -197,7 +214,7 @@ final class CutGate {
         step = null;
         awaited.clear();
         if (heldAnyBack) {
-            transactions.oldestFirst().forEach(CoordinatedTransaction::advance);
+            transactions.advanceAll();
         }
     }
 }

@@ -97,9 +97,20 @@ final class LedgerRecordLoader {
 
     void withEntry(TransactionId id, Consumer<LedgerRecord> task) {
         LedgerRecord record = ledger.pin(id);
-        ledger.whenLoaded(record, () -> {
+        whenLoadedAndNotFused(id, record, () -> {
             task.accept(record);
             ledger.release(record);
+        });
+    }
+
+    /// Nobody knows yet whether an open joint will land, and it soon ends. So no task ever meets one of its name.
+    private void whenLoadedAndNotFused(TransactionId id, LedgerRecord record, Runnable task) {
+        ledger.whenLoaded(record, () -> {
+            if (transactions.joints().ofName(id.name()) instanceof FusedTransaction joint) {
+                joint.afterwards(() -> whenLoadedAndNotFused(id, record, task));
+            } else {
+                task.run();
+            }
         });
     }
 }

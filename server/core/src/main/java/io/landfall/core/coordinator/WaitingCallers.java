@@ -53,8 +53,12 @@ final class WaitingCallers {
 
     /// For the request that began the transaction. Only its wait spans the whole of it.
     void addFirstSubmit(ReplyAddress address, ToLedger.Submit submit) {
-        timed = submit.bodyBytes() <= MOST_TIMED_BYTES ? address : null;
+        timed = isTimed(submit) ? address : null;
         addSubmit(address, submit.waitMillis());
+    }
+
+    static boolean isTimed(ToLedger.Submit submit) {
+        return submit.bodyBytes() <= MOST_TIMED_BYTES;
     }
 
     /// A part has waited for a rival, so the transaction's time says nothing about the cluster's queues.

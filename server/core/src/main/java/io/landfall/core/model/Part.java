@@ -79,6 +79,25 @@ public record Part(long revision, List<Touch> touches) {
         return in.integer();
     }
 
+    /// Whether a body has no check of the whole collection, and none of the [InternalKeys].
+    public static boolean touchesOnlyPlainKeys(byte[] body) {
+        Decoder in = new Decoder(body);
+        if (in.signed() != UNCHECKED) {
+            return false;
+        }
+        for (int left = in.integer(); left > 0; left--) {
+            int keyBytes = in.skipArray();
+            if (keyBytes > 0 && body[in.position() - keyBytes] == InternalKeys.MARK) {
+                return false;
+            }
+            var _ = in.signed();
+            if (Action.skipToValue(in) == Action.PUT) {
+                Value.skip(in);
+            }
+        }
+        return true;
+    }
+
     /// The heap that a leader needs for a part until it has finished. It holds the bytes three times: as the body,
     /// decoded, and in a log entry.
     public static long stagedBytes(byte[] body) {

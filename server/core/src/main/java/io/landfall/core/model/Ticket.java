@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param shard the ledger shard's group
 public record Ticket(int shard, int term, long sequence) implements Comparable<Ticket> {
+    /// Stands in where a transaction is fused, and so has none. It is never sent or logged.
+    public static final Ticket NONE = new Ticket(-1, 0, 0);
+
     @Override
     public int compareTo(Ticket other) {
         if (shard != other.shard) {

@@ -86,6 +86,7 @@ final class CommittedLogs {
                         part);
                 ofTicket.put(collection, new Share(staged.header(), staged.part(), ++stagings));
             }
+            case LoggedDecision.Landed _ -> require(false, "a part is fused with no convoy", part);
             case LoggedDecision.Revoked _ -> requireNonNull(share).revokedNanos = decidedNanos;
             case LoggedDecision.Overtaken _ -> requireNonNull(share).isOvertaken = true;
             case LoggedDecision.Restaged _ -> requireNonNull(share).revokedNanos = NEVER;

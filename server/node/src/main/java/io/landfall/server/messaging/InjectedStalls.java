@@ -22,8 +22,15 @@ public final class InjectedStalls {
         stalls = List.copyOf(replacement);
     }
 
+    /// A fused transaction sends no messages, so it would pass by the stalls that make partials.
+    public boolean allowsFusing() {
+        return stalls.isEmpty() || stalls.stream().allMatch(stall -> stall.getStep() == Stall.Step.GROUP_WRITE);
+    }
+
     public boolean holdsEntriesOf(int group) {
-        return !stalls.isEmpty() && isLedger(group) && matches(Stall.Step.LEDGER_WRITE, group);
+        return !stalls.isEmpty()
+                && ((isLedger(group) && matches(Stall.Step.LEDGER_WRITE, group))
+                        || (group != Catalog.DIRECTORY && matches(Stall.Step.GROUP_WRITE, group)));
     }
 
     /// @param group the group that a request is for, or that a reply is from

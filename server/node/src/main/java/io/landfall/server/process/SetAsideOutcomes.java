@@ -141,6 +141,10 @@ public final class SetAsideOutcomes {
                 Outcome.Builder ended = Objects.requireNonNullElse(open.remove(ticket), staged(UNKNOWN, Part.EMPTY));
                 ended.getPartsBuilder(0).setState(PartOutcome.State.LANDED).setRevision(revision);
                 visitor.accept(ended.build());
+            } else if (decision instanceof LoggedDecision.Landed(TransactionId id, Part part, long revision)) {
+                Outcome.Builder ended = staged(id, part);
+                ended.getPartsBuilder(0).setState(PartOutcome.State.LANDED).setRevision(revision);
+                visitor.accept(ended.build());
             } else if (decision instanceof LoggedDecision.Barred
                     && open.remove(decision.ticket()) instanceof Outcome.Builder ended) {
                 ended.getPartsBuilder(0).setState(PartOutcome.State.NOT_LANDED);

@@ -137,6 +137,17 @@ final class ProgressTracker {
         return keepingUp > members.voters().size() / 2 + 1;
     }
 
+    /// How many of the other voters answer, have not stalled, and are no further behind than a far one may be.
+    int keepingUp(Configuration members) {
+        long committed = committedLately.isEmpty() ? committedAtLastBeat : committedLately.getFirst();
+        int count = 0;
+        for (int voter : members.voters()) {
+            Peer peer = new Peer(voter);
+            count += answeredWithin(peer, TimeoutTicks.SILENCE) && holds(peer, committed) && !isStalled(voter) ? 1 : 0;
+        }
+        return count;
+    }
+
     /// It may answer and keep up, but it could not lead.
     void markStalled(int node, boolean isOnlySlow) {
         if (isOnlySlow) {
