@@ -33,14 +33,17 @@ final class BackupProgress implements Reporter {
         stage = next;
         total = bytes;
         done = 0;
-        startNanos = System.nanoTime();
-        shownNanos = startNanos;
     }
 
     @Override
     public synchronized void advance(long bytes) {
-        done += bytes;
         long now = System.nanoTime();
+        if (done == 0) {
+            // A download may have come first.
+            startNanos = now;
+            shownNanos = now;
+        }
+        done += bytes;
         if (!stage.isEmpty() && now - shownNanos >= BETWEEN_LINES_NANOS) {
             shownNanos = now;
             say(stage + " " + size(done) + (total > 0 ? " of " + size(total) : "") + ", at "

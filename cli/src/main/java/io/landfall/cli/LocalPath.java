@@ -12,12 +12,16 @@ final class LocalPath implements ITypeConverter<Path> {
     /// also covers `user@host:/folder`, and `sftp:host:/folder`.
     private static final Pattern URL = Pattern.compile("\\s*([^/:]+):([^/]*:)?/");
 
-    /// The message has only the scheme, since the rest may hold a password.
     @Override
     public Path convert(String text) {
+        return parse(text, "local files and folders");
+    }
+
+    /// The message has only the scheme, since the rest may hold a password.
+    static Path parse(String text, String supported) {
         Matcher url = URL.matcher(text);
         if (url.lookingAt()) {
-            throw new TypeConversionException(url.group(1) + "://... is a URL, and only local files and folders are"
+            throw new TypeConversionException(url.group(1) + "://... is a URL, and only " + supported + " are"
                     + " supported; mount or copy it, or put ./ before a local name that looks like one");
         }
         return Path.of(text);

@@ -21,7 +21,8 @@ class LocalPathTest {
     void everyOptionOfEveryCommandThatTakesAPathRefusesAUrl() {
         List<OptionSpec> paths = withSubcommands(Main.commandLine())
                 .flatMap(command -> command.getCommandSpec().options().stream())
-                .filter(option -> List.of(option.auxiliaryTypes()).contains(Path.class))
+                .filter(option ->
+                        Stream.of(option.auxiliaryTypes()).anyMatch(List.of(Path.class, BackupPlace.class)::contains))
                 .toList();
 
         assertThat(paths).map(OptionSpec::longestName).contains("--to", "--data", "--dir", "--undone", "--ca");

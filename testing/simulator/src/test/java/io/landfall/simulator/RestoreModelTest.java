@@ -9,13 +9,18 @@ import io.landfall.api.BackupRequest;
 import io.landfall.backup.Backup;
 import io.landfall.backup.BackupException;
 import io.landfall.backup.BackupFolder;
+import io.landfall.backup.Rotation;
 import io.landfall.backup.Target;
 import io.landfall.core.wire.ClusterVersion;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -33,6 +38,17 @@ class RestoreModelTest {
     private static final int MOVES = 50;
 
     private final Map<String, Long> counts = new ConcurrentSkipListMap<>();
+
+    /// Whether backups go to a bucket that misbehaves, and follow for long enough to begin and delete full ones.
+    private boolean rotatesInABucket;
+
+    @Test
+    void soDoesOneFromABucket(@TempDir Path scratch) {
+        rotatesInABucket = true;
+        everyRestoredClusterAgreesWithTheModel(scratch);
+
+        assertThat(counts).containsKeys("rotated", "pruned");
+    }
 
     @Test
     void everyRestoredClusterAgreesWithTheModel(@TempDir Path folders) {
@@ -103,14 +119,18 @@ class RestoreModelTest {
     private final class Lifetime {
         private final BackupScene scene;
         private final RestoreModel model;
-        private final Path folder;
+        private final BackupFolder folder;
         private final RandomCalls calls;
         private final List<Point> points = new ArrayList<>();
 
-        Lifetime(BackupScene scene, RestoreModel model, Path folder) {
+        Lifetime(BackupScene scene, RestoreModel model, Path path) throws IOException {
             this.scene = scene;
             this.model = model;
-            this.folder = folder;
+            folder = rotatesInABucket
+                    ? new SimulatedBucket(Files.createDirectories(path))
+                            .misbehaveIn(scene.world)
+                            .folder()
+                    : new BackupFolder(path, 1);
             calls = new RandomCalls(scene, model);
         }
 
@@ -118,7 +138,49 @@ class RestoreModelTest {
             for (int move = 0; move < MOVES || points.isEmpty(); move++) {
                 calls.makeOne();
                 if (scene.world.chance(0.15)) {
-                    backUp();
+                    if (rotatesInABucket && scene.world.chance(0.6)) {
+                        follow();
+                    } else {
+                        backUp();
+                    }
+                }
+            }
+        }
+
+        /// Calls are made between cuts and while rows are read, and each is followed by the next cut that is saved.
+        private void follow() throws IOException {
+            SimulatedAccess access = scene.newAccess();
+            AtomicInteger timeOfTheCut = new AtomicInteger();
+            AtomicInteger cutsLeft = new AtomicInteger(scene.world.random().nextInt(6));
+            Set<String> chains = new HashSet<>();
+            Runnable call = () -> {
+                calls.makeOne();
+                scene.pass(3);
+            };
+            access.beforeStep = killAfter(scene.world.random().nextInt(400)).andThen(step -> {
+                if (step.hasBackedUp()) {
+                    timeOfTheCut.set(model.now());
+                } else if (step.hasRowsFrom() && scene.world.chance(0.15)) {
+                    call.run();
+                }
+            });
+            Rotation rotation = SimulatedBucket.rotation(Duration.ofSeconds(2), Duration.ofSeconds(45));
+            try {
+                var _ = Backup.run(access, folder, false, rotation, SILENT, chain -> {
+                    points.add(new Point(chain.last().cut(), timeOfTheCut.get()));
+                    if (chains.add(chain.name()) && chains.size() > 1) {
+                        count("rotated");
+                    }
+                    call.run();
+                    return cutsLeft.getAndDecrement() > 0;
+                });
+            } catch (SimulatedAccess.Killed | BackupException.FellBehind _) {
+                count("backup_killed");
+            }
+            if (!points.isEmpty()) {
+                long oldest = BackupScene.oldestCutIn(folder);
+                if (points.removeIf(point -> point.cut < oldest)) {
+                    count("pruned");
                 }
             }
         }
@@ -135,7 +197,7 @@ class RestoreModelTest {
                 }
             });
             try {
-                long cut = Backup.run(access, new BackupFolder(folder, 1), scene.world.chance(0.4), SILENT, _ -> false)
+                long cut = Backup.run(access, folder, scene.world.chance(0.4), SILENT, _ -> false)
                         .last()
                         .cut();
                 points.add(new Point(cut, model.now()));

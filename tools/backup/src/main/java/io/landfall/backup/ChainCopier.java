@@ -14,6 +14,7 @@ import io.landfall.core.wire.ClusterVersion;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
@@ -29,6 +30,8 @@ import java.util.stream.IntStream;
 final class ChainCopier implements Standby.Copier, AutoCloseable {
     /// All of it has been copied, and it has yet to be saved.
     record CopiedCut(RestorePoint point, boolean lacksCatalog) {}
+
+    private static final Duration POLL = Duration.ofMillis(200);
 
     private final ClusterAccess cluster;
     private final Manifest manifest;
@@ -110,7 +113,15 @@ final class ChainCopier implements Standby.Copier, AutoCloseable {
         copyLog(Cut.DRIVER);
     }
 
-    boolean seesANewCut() {
+    /// Waits for it.
+    CopiedCut copyNextCut() {
+        while (!seesANewCut()) {
+            cluster.sleep(POLL);
+        }
+        return copySeenCut(false);
+    }
+
+    private boolean seesANewCut() {
         writer.requireOpen();
         copyLog(Cut.DRIVER);
         return !manifest.seen.equals(manifest.last);
@@ -313,6 +324,11 @@ final class ChainCopier implements Standby.Copier, AutoCloseable {
         return BackupRequest.newBuilder()
                 .setCluster(manifest.catalog.getCluster())
                 .setGroup(group);
+    }
+
+    /// Closes only if the chain has exactly so many bytes, and says whether it did.
+    boolean closeAt(long bytes) throws IOException {
+        return writer.closeAt(bytes);
     }
 
     /// A thread that still waits for an answer can add nothing after this.

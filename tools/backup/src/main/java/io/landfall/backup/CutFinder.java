@@ -38,7 +38,7 @@ final class CutFinder {
             for (Chain other : older) {
                 if (other.hasCut(number)) {
                     throw new BackupException(
-                            "cut " + number + " is in both " + other.folder() + " and " + chain.folder()
+                            "cut " + number + " is in both " + other + " and " + chain
                                     + ", so the cluster must have been started from old copies of its disks between them; name the folder that you mean");
                 }
             }

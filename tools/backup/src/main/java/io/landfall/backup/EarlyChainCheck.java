@@ -65,13 +65,13 @@ final class EarlyChainCheck {
     void requireOneHistory(Map<Integer, Included> revisions) {
         if (followsJump) {
             throw BackupException.damaged(
-                    chain.folder(),
+                    chain,
                     "joins two histories after cut " + lastBeforeJump + ", so it can restore only the cuts up to that");
         }
         differences(revisions).forEach((group, difference) -> {
             if (difference != 0) {
                 throw BackupException.damaged(
-                        chain.folder(),
+                        chain,
                         "has outcomes in cut " + cut.number() + " that disagree with the changes of '"
                                 + chain.manifest.collection(group).getName()
                                 + "', since it joins two histories or that cut is torn; an earlier cut may restore");

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /// Lets one backup at a time write to a folder, and lets a full one ask a follower to make way.
 ///
 /// Each is a lock on one byte of a file, so neither outlives its process.
-final class FolderLock implements AutoCloseable {
+final class FolderLock implements ChainStore.Lock {
     private static final long WRITING_BYTE = 0;
     private static final long ASKING_BYTE = 1;
     private static final Duration POLL = Duration.ofMillis(200);
@@ -33,15 +33,18 @@ final class FolderLock implements AutoCloseable {
         file = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
     }
 
-    /// Throws if another backup is writing.
-    void take() throws IOException {
+    /// Throws if another backup is writing, and does not make way.
+    @Override
+    public void take(boolean asks) throws IOException {
+        if (asks) {
+            ask();
+        }
         if (!tryTake()) {
             throw new BackupException("another backup is writing to " + folder + "; wait for it, or stop it");
         }
     }
 
-    /// Throws if another backup is writing, and does not make way.
-    void askAndTake() throws IOException {
+    private void ask() throws IOException {
         FileLock asking = null;
         for (long polls = LONGEST_ASKING.dividedBy(POLL); polls > 0 && !tryTake(); polls--) {
             asking = asking == null ? tryLock(ASKING_BYTE) : asking;
@@ -50,10 +53,10 @@ final class FolderLock implements AutoCloseable {
         if (asking != null) {
             asking.release();
         }
-        take();
     }
 
-    boolean isAskedFor() {
+    @Override
+    public boolean isAskedFor() {
         try (FileLock probe = tryLock(ASKING_BYTE)) {
             return probe == null;
         } catch (IOException e) {
@@ -61,8 +64,8 @@ final class FolderLock implements AutoCloseable {
         }
     }
 
-    /// Returns once the backup that asked has ended, and this one may write again.
-    void makeWay() throws IOException {
+    @Override
+    public void makeWay() throws IOException {
         requireNonNull(writing).release();
         writing = null;
         while (isAskedFor() || !tryTake()) {

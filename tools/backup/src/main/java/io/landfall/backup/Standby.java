@@ -59,17 +59,22 @@ final class Standby {
 
     /// Returns once the work has ended, and throws what it threw.
     void run(Runnable work) {
-        await(CompletableFuture.runAsync(work, executor));
+        await(CompletableFuture.runAsync(work, executor), FIRST_WAIT);
     }
 
     <T> T get(Supplier<T> work) {
+        return get(work, FIRST_WAIT);
+    }
+
+    /// @param firstWait how long the work may take before any errand starts
+    <T> T get(Supplier<T> work, Duration firstWait) {
         CompletableFuture<T> done = CompletableFuture.supplyAsync(work, executor);
-        await(done);
+        await(done, firstWait);
         return done.resultNow();
     }
 
-    private void await(CompletableFuture<?> done) {
-        for (boolean hasEnded = ends(done, FIRST_WAIT); !hasEnded; ) {
+    private void await(CompletableFuture<?> done, Duration firstWait) {
+        for (boolean hasEnded = ends(done, firstWait); !hasEnded; ) {
             whileWaiting.run();
             startErrands();
             hasEnded = ends(done, BETWEEN_SAVES);

@@ -115,7 +115,8 @@ class TarballTest {
     @Test
     void systemdAcceptsItsUnit() throws Exception {
         assumeTrue(Files.exists(Path.of("/usr/bin/systemd-analyze")), "systemd is not installed");
-        for (String name : List.of("landfall.service", "landfall-resume.service", "landfall-resume.timer")) {
+        for (String name : List.of(
+                "landfall.service", "landfall-resume.service", "landfall-resume.timer", "landfall-backup.service")) {
             Path unit = home.resolve("systemd").resolve(name);
             Files.writeString(unit, Files.readString(unit).replace("/opt/landfall", home.toString()));
             assertThat(run("/usr/bin/systemd-analyze", "verify", unit.toString()))

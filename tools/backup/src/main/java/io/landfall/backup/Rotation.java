@@ -1,0 +1,58 @@
+package io.landfall.backup;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// When to begin a new chain, and when to delete old ones.
+///
+/// @param fullEvery null to add to one chain for ever
+/// @param keep null to delete none
+/// @param clock this machine's. A chain is old only if both it and the cluster's say so
+public record Rotation(
+        @Nullable Duration fullEvery, @Nullable Duration keep, InstantSource clock) {
+    public static final Rotation NONE = new Rotation(null, null, InstantSource.system());
+
+    /// For a backup that does not follow, which knows no later time of the cluster's yet.
+    public boolean isFullDueIn(BackupFolder folder) {
+        return fullEvery != null && folder.newest() instanceof Chain chain && isFullDue(chain, clock.instant());
+    }
+
+    boolean isFullDue(Chain chain, Instant now) {
+        return fullEvery != null
+                && chain.isFinished()
+                && !now.isBefore(chain.first().time().plus(fullEvery));
+    }
+
+    /// Deletes the chains, from the oldest on, that have no cut young enough to keep.
+    ///
+    /// @param verified has just been read back. Only earlier ones go, so the last good chain never does
+    void prune(BackupFolder folder, Chain verified, Reporter reporter) throws IOException {
+        if (keep == null) {
+            return;
+        }
+        long horizon = Math.min(verified.last().millis(), clock.millis()) - keep.toMillis();
+        List<ChainStore.Listed> earlier = folder.store.chains().stream()
+                .takeWhile(chain -> chain.name().compareTo(verified.name()) < 0)
+                .toList();
+        int old = earlier.size();
+        // One that is damaged or unfinished has no end of its own, but ended before the next began.
+        long nextBegan = verified.first().millis();
+        for (int i = earlier.size() - 1; i >= 0; i--) {
+            Chain chain = BackupFolder.ifReadable(earlier.get(i))
+                    .filter(Chain::isFinished)
+                    .orElse(null);
+            old = (chain == null ? nextBegan : chain.last().millis()) >= horizon ? i : old;
+            nextBegan = chain == null ? nextBegan : chain.first().millis();
+        }
+        for (ChainStore.Listed chain : earlier.subList(0, old)) {
+            folder.store.discard(chain.name());
+            folder.store.sweep();
+            reporter.say(
+                    "Deleted " + chain.name() + ", which had no cut as late as " + Instant.ofEpochMilli(horizon) + ".");
+        }
+    }
+}
