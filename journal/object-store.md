@@ -1,0 +1,65 @@
+# Backups in an object store
+
+## The problem
+
+An operator copied a live backup folder to S3 with `rclone sync`, and 3 of 6 copies could not be restored. The data was one growing file, so each round sent all of it again, and an account number was readable with `grep`.
+The backup and the `resume` timer each held an administrator's token. Nothing began or deleted full backups.
+
+## How a chain is laid out
+
+Only the layout that was built has been measured. The others were weighed on paper.
+
+| Option | For each save | Verdict |
+| --- | --- | --- |
+| Data objects, and one `manifest` that is replaced with `If-Match` | two writes in a row | A lost manifest is noticed. But an object changes, which a versioned bucket keeps 86,400 copies of a day, and fewer stores have `If-Match` |
+| Data objects, and numbered manifests | two writes in a row | A crash leaves orphans, and two writers need IDs to tell their data apart. Deleting old manifests frees the very name that fences a paused writer |
+| **One numbered object with both the new pages and their manifest** | one conditional write, and a `HEAD` | Built. No orphans and no lock. Any prefix of the sequence is a backup |
+| One sequence for all chains | the same | A total lock, and deleting is one write. But one damaged object hides every chain, and a cut waits behind the next full backup's uploads |
+
+The price is that one chain uploads one object at a time, and that each object repeats the catalog. Also, nothing shows that the newest objects of the newest chain were deleted.
+Names count down, so the newest is the first of a listing. Counting up would take 87 listings for a day's chain.
+
+**No lock.** A lease would need clocks, and would not stop a writer that was paused. Instead, whoever begins a chain first writes a *mark* under the name that the old chain's writer needs next.
+Without that, both chains would grow, and a restore would refuse them as two histories. A paused writer can outlive the mark too, if its chain is deleted, so each write is followed by a look for the chain's first object.
+
+## Reading
+
+A verification reads a chain about twelve times, mostly in part, and comparing two chains takes three passes for each shard. Streaming each pass would multiply the download by that.
+Range reads would take a request for each shard and second. So a chain is downloaded once, in parallel, into a temporary file, which has a key of its own that is never stored. This needs room, and the manual says how much.
+A restore of an old cut also downloads every later chain whole, though it reads only their ledgers. Keeping the ledger's pages in objects of their own would mend that.
+
+## A new full backup without a gap
+
+A follower used to wait while a full backup was copied, so a daily one would have raised the age by the whole copy each day. Now the next chain is copied as a hidden draft, verified, and caught up. Only then is the old one closed.
+
+That broke an assumption of the restore: that a later chain's rows are later. A draft reads a name's row, a retry of that name lands, and the old chain records that. A restore of the old chain then put the draft's row back, and the name could land again.
+Reading `RestoredShard` found this, before any test. A restore now skips whatever of the later chain the earlier one has. Such a chain has format 4, so that an earlier build refuses it.
+
+## The cipher: a wrong guess
+
+The first form had one AES-GCM call for each object. Verifying 347 MB took 18 CPU-seconds. The JVM uses the processor's AES instructions only from code that its optimising compiler has seen, and a method that is called twenty times never gets there.
+
+| CPU-ms for each 16 MB, on a busy machine | The first | After 128 MB |
+| --- | --- | --- |
+| Decrypting in one call | 502 | 420 to 470 |
+| Encrypting 1 MB at a time | 570 | 420 to 480 |
+| Decrypting 64 KiB at a time | 643 | 4 to 15 |
+| **Decrypting 16 KiB at a time** | 615 | 8 to 19 |
+| MD5 and SHA-256, which S3 asks for | 59 and 76 | 32 and 17 |
+
+So an object is a row of chunks. Each object has its own key, so nonces are just positions. A key's ID is in the head, with a checksum, so a wrong key is never reported as damage. That matters, since `--full` passes over a damaged chain.
+
+## What tests and rereading found
+
+- A check that the store honours `If-None-Match` raised a false alarm when another writer deleted the draft that it was using. It now skips drafts.
+- A draft whose newest object was damaged counted as a later chain, and made the good one look as if it had lost its end.
+- A sweep took an empty listing for a deleted chain, listed again, and deleted a good one. Sixteen stray objects did the same. It now needs the mark itself.
+
+## The library
+
+Amazon's own, with its Apache client and without its Netty one. Its usual chain of credentials ends at the machine's metadata service, and its profile reader can be sent there too, so `S3Access` reads only keys and a region. MinIO's client would have brought OkHttp and Kotlin. Neither was timed.
+
+## Grants
+
+`backup` allows the six steps that a backup sends, and `resume` the one order. A backup also turns the feed on, and a token that could set any retention could delete history. So the node takes that one request from it, and ignores it if the feed is on.
+A node of 0.3.0 cannot parse either grant, and refuses the token. No encoding would help, since that node asks for `admin` anyway.
