@@ -35,6 +35,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -283,6 +284,27 @@ class BucketBackupTest {
         bucket.beforeDelete = _ -> {};
         backUp(false);
         assertThat(bucket.folders()).containsExactly("full-000002");
+    }
+
+    @Test
+    void straysAndEmptyListingsGetNoChainDeleted() {
+        backUp(false);
+        IntStream.range(0, 50).forEach(i -> bucket.objects.put("full-000001/0-stray-" + i, new byte[1]));
+        backUp(true);
+        assertThat(chains()).hasSize(2);
+        Map<String, byte[]> good = new TreeMap<>(bucket.objects);
+
+        for (int first = 0; first < 40; first++) {
+            AtomicInteger left = new AtomicInteger(first);
+            bucket.listsNothing = () -> left.decrementAndGet() < 0 && left.get() >= -2;
+            try {
+                backUp(false);
+            } catch (BackupException _) {
+                // It may fail, so long as it deletes nothing.
+            }
+            assertThat(bucket.objects).containsAllEntriesOf(good);
+            bucket.objects.keySet().retainAll(good.keySet());
+        }
     }
 
     /// The later chain read the name's row before its second attempt landed, and must not put that row back.

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,9 @@ final class SimulatedBucket implements Bucket {
     boolean repeatsWrites;
 
     boolean ignoresConditions;
+
+    /// Says whether a listing is to come back empty, as from a store that is starting.
+    BooleanSupplier listsNothing = () -> false;
 
     private final Path scratch;
 
@@ -92,7 +96,7 @@ final class SimulatedBucket implements Bucket {
     @Override
     public List<Item> list(String folder, int most) {
         return objects.subMap(folder + "/", folder + "0").entrySet().stream()
-                .limit(most)
+                .limit(listsNothing.getAsBoolean() ? 0 : most)
                 .map(object -> new Item(object.getKey().substring(folder.length() + 1), object.getValue().length))
                 .toList();
     }

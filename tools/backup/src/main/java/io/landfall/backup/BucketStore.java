@@ -176,11 +176,15 @@ public final class BucketStore implements ChainStore {
     /// @param keepsTheMark so that the name is not used again, while a paused backup may still write under it
     private static void deleteObjects(ChainObjects objects, boolean keepsTheMark) {
         List<ChainObjects.Listed> all = objects.list(Integer.MAX_VALUE).reversed();
+        // Only the mark itself allows this, and never a listing that came back empty.
+        if (all.isEmpty() || !objects.kindOf(all.getLast().number()).equals(Optional.of(Kind.DELETED))) {
+            return;
+        }
         if (all.size() > 1) {
             objects.delete(all.getFirst().number());
             ChainObjects.forEach(all.subList(1, all.size() - 1), object -> objects.delete(object.number()));
         }
-        if (!all.isEmpty() && !keepsTheMark) {
+        if (!keepsTheMark) {
             objects.delete(all.getLast().number());
         }
     }

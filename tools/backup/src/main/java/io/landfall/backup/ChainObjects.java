@@ -20,9 +20,6 @@ final class ChainObjects {
     /// Names count down from here, so that a listing begins with the newest.
     private static final long NAMES = 10_000_000_000L;
 
-    /// Leaves room for a few strays, such as the empty object that some tools make for a folder.
-    private static final int LISTED_FOR_THE_NEWEST = 16;
-
     private static final int MOST_AT_ONCE = 32;
     private static final int MOST_BYTES_AT_ONCE = 96 << 20;
 
@@ -51,10 +48,10 @@ final class ChainObjects {
 
     /// 0 if there is none.
     long newest() {
-        return list(LISTED_FOR_THE_NEWEST).stream()
-                .mapToLong(Listed::number)
-                .findFirst()
-                .orElse(0);
+        List<Listed> first = list(1);
+        // Strays may come first, such as the empty object that some tools make for a folder.
+        List<Listed> found = first.isEmpty() ? list(Integer.MAX_VALUE) : first;
+        return found.isEmpty() ? 0 : found.getFirst().number();
     }
 
     Found read(long number) {
