@@ -27,15 +27,19 @@ final class PartialsHandler {
         this.ledger = ledger;
         this.transactions = transactions;
         proposals = ledger.proposals();
-        longPolls = new LongPolls(context, ledger::partials);
+        longPolls = new LongPolls(context, proposals, ledger::partials);
     }
 
     void list(ReplyAddress from, ToLedger.ListPartials request) {
         ledger.listPartials(from, request);
     }
 
+    void cancel(ReplyAddress from) {
+        longPolls.cancel(from);
+    }
+
     void feed(ReplyAddress from, ToLedger.FeedPartials request) {
-        longPolls.await(request.after(), request.waitMillis(), () -> ledger.feedPartials(from, request));
+        longPolls.await(from, request.after(), request.waitMillis(), () -> ledger.feedPartials(from, request));
     }
 
     /// An open repair may already have landed, so it keeps the partial from being closed any other way. A successor
@@ -61,9 +65,8 @@ final class PartialsHandler {
         }
     }
 
-    /// Says whether anyone still waits for the feed.
-    boolean tick() {
-        return longPolls.tick();
+    void tick() {
+        longPolls.tick();
     }
 
     private void decline(ReplyAddress from, ToGateway.Declined.Why why, String message) {
