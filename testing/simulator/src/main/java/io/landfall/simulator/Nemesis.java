@@ -61,6 +61,14 @@ final class Nemesis {
         world.after(world.random().nextLong(plan.faultGap().toNanos()), this::start);
     }
 
+    /// Beside the plan's faults, if it has any.
+    void splitBlocks(Archive archive) {
+        if (!plan.faults().isEmpty()) {
+            Consumer<Host> anyFault = host -> faultOfOneNode().accept(host);
+            new BlockSplitter(world, cluster, workload, outages, archive, diary, anyFault, () -> healed).start();
+        }
+    }
+
     /// In a large cluster many nodes hold nothing, so most faults strike a member of some group.
     private Host pickHost() {
         List<Host> voters = world.chance(0.8) ? groupAmbushes.votersOfSomeGroup() : List.of();
@@ -99,6 +107,7 @@ final class Nemesis {
     void heal() {
         healed = true;
         outages.endDuplicates();
+        world.wires().unmuteAll();
         world.wires().heal();
         world.wires().setWeather(Wires.Weather.CALM);
         for (Host host : cluster.everyHost()) {

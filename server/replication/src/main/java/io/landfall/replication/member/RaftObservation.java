@@ -7,9 +7,13 @@ import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.VoteResponse;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +59,37 @@ public sealed interface RaftObservation {
             case RAFT, CATCH_UP -> inRaftMessage(key, in, observer);
             default -> {}
         }
+    }
+
+    /// What is left of a well-formed message without all that it says of some groups, or null if that is nothing.
+    static byte @Nullable [] without(IntPredicate groups, Network.Channel channel, int key, byte[] message) {
+        return switch (channel) {
+            case RAFT_BATCH -> batchWithout(groups, Unpooled.wrappedBuffer(message));
+            case RAFT, CATCH_UP -> groups.test(key) ? null : message;
+            default -> message;
+        };
+    }
+
+    private static byte @Nullable [] batchWithout(IntPredicate groups, ByteBuf in) {
+        boolean isAcknowledgement = in.readByte() == AppendBatcher.ACKNOWLEDGEMENT;
+        var _ = Fencing.Header.read(in);
+        int headerBytes = in.readerIndex();
+        ByteBuf left = Unpooled.buffer().writeBytes(in, 0, headerBytes);
+        while (in.isReadable()) {
+            int start = in.readerIndex();
+            int group = ValueCodec.readInt(in);
+            // Both kinds of row go on with a term and two numbers.
+            IntStream.range(0, 3).forEach(_ -> ValueCodec.readLong(in));
+            int length = isAcknowledgement ? 0 : ValueCodec.readInt(in) - 1;
+            if (length < 0) {
+                var _ = ValueCodec.readLong(in);
+            }
+            in.skipBytes(Math.max(0, length));
+            if (!groups.test(group)) {
+                left.writeBytes(in, start, in.readerIndex() - start);
+            }
+        }
+        return left.readableBytes() == headerBytes ? null : ByteBufUtil.getBytes(left);
     }
 
     /// Passes on each record of a block that is about a group.

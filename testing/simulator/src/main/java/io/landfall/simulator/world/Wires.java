@@ -1,5 +1,6 @@
 package io.landfall.simulator.world;
 
+import io.landfall.replication.member.RaftObservation;
 import io.landfall.replication.net.Hello;
 import io.landfall.replication.net.Network;
 import io.landfall.replication.net.Network.Channel;
@@ -40,6 +41,8 @@ public final class Wires {
         long nextRefusalNanos;
     }
 
+    private record Muted(int group, int from, int to) {}
+
     private final World world;
     /// The latest at each site.
     private final Map<Integer, Machine> machines = new TreeMap<>();
@@ -47,6 +50,7 @@ public final class Wires {
     private final Map<String, Machine> byAddress = new HashMap<>();
     private final Map<Integer, Link> links = new HashMap<>();
     private final Set<Integer> unplugged = new HashSet<>();
+    private final Set<Muted> muted = new HashSet<>();
     private final long[] carried = new long[Channel.values().length];
     private Weather weather = Weather.CALM;
     private boolean sparesProbes;
@@ -74,6 +78,19 @@ public final class Wires {
     /// stops both, since each needs acknowledgements.
     public void barConnections(int from, int to) {
         link(from, to).barred = true;
+    }
+
+    /// Loses one group's Raft messages this one way, and no others. [#heal] does not end that.
+    public void mute(int group, int from, int to) {
+        muted.add(new Muted(group, from, to));
+    }
+
+    public void unmute(int group) {
+        muted.removeIf(each -> each.group == group);
+    }
+
+    public void unmuteAll() {
+        muted.clear();
     }
 
     public void cutBothWays(int one, int other) {
@@ -224,7 +241,11 @@ public final class Wires {
         }
     }
 
-    private void weather(SimulatedNetwork from, Connection.@Nullable Session session, Machine to, Message message) {
+    private void weather(SimulatedNetwork from, Connection.@Nullable Session session, Machine to, Message sent) {
+        Message message = muted.isEmpty() ? sent : withoutMutedGroups(sent, from.site(), to.node());
+        if (message == null) {
+            return;
+        }
         if (world.chance(weather.loss) || (losesDetours && message.channel() == Channel.DETOUR)) {
             return;
         }
@@ -236,6 +257,14 @@ public final class Wires {
         } else {
             deliver(from, session, to, message);
         }
+    }
+
+    private @Nullable Message withoutMutedGroups(Message message, int from, int to) {
+        byte[] left = RaftObservation.without(
+                group -> muted.contains(new Muted(group, from, to)), message.channel(), message.key(), message.bytes());
+        return left == null
+                ? null
+                : new Message(message.toNode(), message.fromLoop(), message.channel(), message.key(), left);
     }
 
     private void straggle(SimulatedNetwork from, Connection.@Nullable Session session, Machine to, Message message) {
