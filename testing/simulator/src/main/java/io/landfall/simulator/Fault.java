@@ -24,6 +24,7 @@ enum Fault {
     /// The log, the store or both finish nothing for a while, and the node goes on answering.
     HUNG_DISK,
     /// One node is late, loses packets, is short of CPU or syncs slowly, mostly for long enough to be shunned.
+    /// It may also report steal or full loops, for which the directory moves leaders.
     SICK_NODE,
     /// Other work has taken nearly all of the memory budget, so requests and parts find no room.
     NO_MEMORY,

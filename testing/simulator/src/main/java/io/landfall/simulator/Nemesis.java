@@ -230,12 +230,18 @@ final class Nemesis {
     private void sicken(Host host) {
         Ailment ailment = world.pick(List.of(Ailment.values()));
         diary.note("node " + host.id() + " is " + ailment);
+        if (world.chance(0.5)) {
+            host.machine.stolenShare = world.pick(List.of(0.0, 0.4, 0.9));
+            host.machine.busyShare = world.pick(List.of(0.0, 0.5, 0.95));
+        }
         ailment.strike(
                 world, host.machine, cluster.members().stream().map(Host::site).toList());
         world.after(world.nanosBetween(Duration.ofSeconds(2), Duration.ofSeconds(12)), () -> cure(host));
     }
 
     private void cure(Host host) {
+        host.machine.stolenShare = 0;
+        host.machine.busyShare = 0;
         Ailment.cure(
                 world,
                 host.machine,

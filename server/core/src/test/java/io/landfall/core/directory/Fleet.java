@@ -16,38 +16,82 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToIntBiFunction;
+import org.jspecify.annotations.Nullable;
 
 /// Reports to a [PlacementScheduler] as a cluster would whose groups take one period for each move. It fails the test
 /// if the steward ever changes two members of a group at once, or sends a node too many.
 final class Fleet {
 
-    private static final long PERIOD_SECONDS = 5;
+    int periodSeconds = 5;
 
     final Set<Integer> silent = new HashSet<>();
     ToDoubleFunction<Group> load = _ -> 0;
     Runnable afterEachPeriod = () -> {};
     IntUnaryOperator mostGroups = _ -> Integer.MAX_VALUE;
     final Map<Integer, Report.Condition> conditions = new HashMap<>();
+    final Map<Integer, Report.Vitals> vitals = new HashMap<>();
+
+    /// Of a group's members that are not silent.
+    ToIntBiFunction<Group, List<Integer>> leader = (_, live) -> live.getFirst();
+
     int swaps;
     int homeChanges;
 
     private final Map<Integer, List<Integer>> voters = new HashMap<>();
     private BalancingSettings settings = BalancingSettings.defaults();
     private PlacementScheduler scheduler;
+    private final Map<Integer, Lead> leads = new HashMap<>();
+    private @Nullable Catalog seen;
     private long nanos;
     private final Set<Group> replaced = new HashSet<>();
 
     Fleet(Catalog catalog) {
-        scheduler = new PlacementScheduler(catalog, settings, nanos, _ -> {}, _ -> {});
+        scheduler = schedule(catalog);
         catalog.groups().forEach(group -> voters.put(group.id(), group.members()));
     }
 
+    private PlacementScheduler schedule(Catalog catalog) {
+        return new PlacementScheduler(catalog, leads, settings, nanos, _ -> seen = null, this::keep, _ -> {});
+    }
+
+    private void keep(Lead lead) {
+        leads.put(lead.cell(), lead);
+        seen = null;
+    }
+
+    /// With the homes that the nodes go by.
     Catalog catalog() {
-        return scheduler.catalog();
+        if (seen == null) {
+            Catalog recorded = scheduler.catalog();
+            List<Group> moved = recorded.groups().stream()
+                    .filter(group -> homeOf(group) != group.home())
+                    .toList();
+            seen = moved.isEmpty()
+                    ? recorded
+                    : recorded.with(List.of(new Catalog.Homes(
+                            moved.stream().map(Group::id).toList(),
+                            moved.stream().map(this::homeOf).toList())));
+        }
+        return seen;
+    }
+
+    private int homeOf(Group group) {
+        return leads.getOrDefault(group.cell(), Lead.NONE).homeOf(group);
+    }
+
+    /// How many events the catalog has.
+    int version() {
+        return scheduler.catalog().version();
+    }
+
+    /// Of the first cell.
+    List<Integer> order() {
+        return leads.getOrDefault(0, Lead.NONE).order();
     }
 
     void startNewTerm() {
-        scheduler = new PlacementScheduler(catalog(), settings, nanos, _ -> {}, _ -> {});
+        scheduler = schedule(scheduler.catalog());
     }
 
     void useLoops(int loops) {
@@ -76,7 +120,7 @@ final class Fleet {
         return new ToDirectory.Replace(
                 dead,
                 PlacementTest.node(catalog().nodes().size(), zone, "new"),
-                catalog().version(),
+                version(),
                 mostGroups.applyAsInt(catalog().nodes().size()));
     }
 
@@ -85,11 +129,11 @@ final class Fleet {
     }
 
     ToGateway drain(int node) {
-        return ask(new ToDirectory.Drain(node, false, false, catalog().version()));
+        return ask(new ToDirectory.Drain(node, false, false, version()));
     }
 
     ToGateway drainByForce(int node) {
-        return ask(new ToDirectory.Drain(node, false, true, catalog().version()));
+        return ask(new ToDirectory.Drain(node, false, true, version()));
     }
 
     ToGateway ask(ToDirectory.Drain request) {
@@ -125,7 +169,7 @@ final class Fleet {
     }
 
     void runMinutes(int minutes) {
-        runPeriods((int) (minutes * 60 / PERIOD_SECONDS));
+        runPeriods(minutes * 60 / periodSeconds);
     }
 
     void runPeriods(int periods) {
@@ -144,13 +188,13 @@ final class Fleet {
             List<Integer> live =
                     now.stream().filter(node -> !silent.contains(node)).toList();
             if (live.size() > now.size() / 2) {
-                led.computeIfAbsent(live.getFirst(), _ -> new ArrayList<>())
-                        .add(new Report.Led(group.id(), 1, now, (int) (PERIOD_SECONDS * load.applyAsDouble(group))));
+                led.computeIfAbsent(leader.applyAsInt(group, live), _ -> new ArrayList<>())
+                        .add(new Report.Led(group.id(), 1, now, (int) (periodSeconds * load.applyAsDouble(group))));
             }
         }
-        int version = catalog().version();
+        int version = version();
         List<Node> nodes = catalog().nodes();
-        nanos += SECONDS.toNanos(PERIOD_SECONDS);
+        nanos += SECONDS.toNanos(periodSeconds);
         scheduler.advanceTo(nanos);
         for (Node node : nodes) {
             if (!silent.contains(node.id())) {
@@ -158,10 +202,11 @@ final class Fleet {
                         node.id(),
                         new Report(
                                 version,
-                                5000,
+                                1000 * periodSeconds,
                                 led.getOrDefault(node.id(), List.of()),
                                 mostGroups.applyAsInt(node.id()),
-                                conditions.getOrDefault(node.id(), Report.Condition.SOUND)));
+                                conditions.getOrDefault(node.id(), Report.Condition.SOUND),
+                                vitals.get(node.id())));
             }
         }
     }

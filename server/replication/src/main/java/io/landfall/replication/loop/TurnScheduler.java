@@ -13,6 +13,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /// Runs the turns of a node's loops on as few threads as their work needs. A thread that wakes finds its caches cold,
@@ -22,6 +23,10 @@ import org.jspecify.annotations.Nullable;
 /// once to each peer, and sleeps out the rest of the beat. If the turns would take too long for one thread, it wakes
 /// *workers*. Each thread takes whichever turn is left, so a worker that is slow to wake delays nothing. Once turns are
 /// long, the workers take them all, and cycles go on without those that are late.
+///
+/// At the [Pace#FREE] pace, a loop that asks for a turn is offered to its own worker at once, and cycles only
+/// serve the sockets and the timers. Setting the pace starts a cycle, which wakes the workers for whatever was
+/// offered before.
 ///
 /// Invariant: a loop that has asked for a turn is in exactly one of [#due], [#offered] and a thread's hands.
 final class TurnScheduler {
@@ -33,6 +38,8 @@ final class TurnScheduler {
 
     /// Once its beat is over, a cycle waits this long for the workers' frames. Later ones leave in the next.
     private static final long WORKERS_AWAITED_NANOS = 300_000;
+
+    private static final long ALL_LOOPS = -1;
 
     private final class Worker implements Runnable {
         private final int number;
@@ -53,13 +60,17 @@ final class TurnScheduler {
             return isIdle;
         }
 
+        private long mayTake() {
+            return load.runsFree() ? 1L << (number % loops.size()) : ALL_LOOPS;
+        }
+
         @Override
         public void run() {
             while (!sockets.isShuttingDown()) {
                 isBusy = true;
-                takeTurns(number * loops.size() / threadsAtWork);
+                takeTurns(number * loops.size() / threadsAtWork, this::mayTake);
                 isBusy = false;
-                if (offered.get() == 0 && !sockets.isShuttingDown()) {
+                if ((offered.get() & mayTake()) == 0 && !sockets.isShuttingDown()) {
                     LockSupport.park();
                 }
             }
@@ -127,6 +138,9 @@ final class TurnScheduler {
     void request(NettyLoop loop) {
         if (loop.index() == NettyLoop.NO_INDEX) {
             isNetworkDue = true;
+        } else if (load.runsFree()) {
+            offerToOwnWorkers(1L << loop.index());
+            return;
         } else {
             due.addAndGet(1L << loop.index());
         }
@@ -174,7 +188,10 @@ final class TurnScheduler {
         long beat = beatNanos - (long) ((1 - load.beatShare()) * SHORTENING_NANOS);
         long beatEndNanos = restedNanos + beat - LEAST_SLEEP_NANOS;
         long turns = due.getAndSet(0);
-        if (turns != 0) {
+        if (load.runsFree()) {
+            offerToOwnWorkers(turns);
+            wakeOnlyOwnWorkers(offered.get());
+        } else if (turns != 0) {
             runTurns(turns, load.threadsForCycle(beat, now), beatEndNanos);
         }
         network.wakeIfATimerIsDue(System.nanoTime());
@@ -198,7 +215,7 @@ final class TurnScheduler {
             wakeIdleWorkers(Math.min(threads, Long.bitCount(waiting)) - (takesPart ? 1 : 0));
         }
         if (takesPart) {
-            takeTurns(0);
+            takeTurns(0, () -> ALL_LOOPS);
         }
         if (awaited.get() != 0) {
             awaitTurns(beatEndNanos);
@@ -214,20 +231,34 @@ final class TurnScheduler {
     /// A loop's own worker is the one that looks at it first. If that has taken another's turn, any will do.
     private void wakeOwnWorkers(long turns) {
         for (long left = turns; left != 0; left &= left - 1) {
-            if (!workers.get(Math.floorMod(Long.numberOfTrailingZeros(left) - 1, workers.size()))
-                    .wakeIfIdle()) {
+            if (!workerOfLowest(left).wakeIfIdle()) {
                 wakeIdleWorkers(workers.size());
                 return;
             }
         }
     }
 
+    private void offerToOwnWorkers(long turns) {
+        offered.addAndGet(turns);
+        wakeOnlyOwnWorkers(turns);
+    }
+
+    private void wakeOnlyOwnWorkers(long turns) {
+        for (long left = turns; left != 0; left &= left - 1) {
+            var _ = workerOfLowest(left).wakeIfIdle();
+        }
+    }
+
+    private Worker workerOfLowest(long turns) {
+        return workers.get(Math.floorMod(Long.numberOfTrailingZeros(turns) - 1, workers.size()));
+    }
+
     /// Each thread looks from its own place on, so that a loop tends to stay with the cache that has its data.
-    private void takeTurns(int firstIndex) {
-        for (long left; (left = offered.get()) != 0; ) {
+    private void takeTurns(int firstIndex, LongSupplier mayTake) {
+        for (long left; (left = offered.get() & mayTake.getAsLong()) != 0; ) {
             int index = (firstIndex + Long.numberOfTrailingZeros(Long.rotateRight(left, firstIndex))) % Long.SIZE;
             long loop = 1L << index;
-            if (offered.compareAndSet(left, left & ~loop)) {
+            if ((offered.getAndAccumulate(~loop, (all, kept) -> all & kept) & loop) != 0) {
                 loops.get(index).turn();
                 turnEnded(loop);
             }

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /// How a leader's followers are doing.
@@ -239,16 +240,19 @@ final class ProgressTracker {
         return steadyBeats.getOrDefault(node, 0) >= 3 * BEATS_A_FAR_ONE_MAY_LAG;
     }
 
-    /// One of the nodes that is answering and keeping up, and has not stalled. It is shunned only if all of those are.
-    /// Different groups choose differently.
-    Optional<Integer> fittest(List<Integer> nodes, int group) {
-        List<Integer> fit = nodes.stream()
-                .filter(node -> answeredWithin(new Peer(node), 2 * TimeoutTicks.HEARTBEAT) && !isStalled(node))
-                .filter(node -> goodBeats(node) > 0 || holds(new Peer(node), committedAtLastBeat))
-                .toList();
+    /// Whether it is answering and keeping up, and has not stalled.
+    boolean isFit(int node) {
+        return answeredWithin(new Peer(node), 2 * TimeoutTicks.HEARTBEAT)
+                && !isStalled(node)
+                && (goodBeats(node) > 0 || holds(new Peer(node), committedAtLastBeat));
+    }
+
+    /// The first fit one of the nodes in the group's order. It is shunned only if all of those are.
+    Optional<Integer> fittest(List<Integer> nodes, UnaryOperator<List<Integer>> inSuccession) {
+        List<Integer> fit = nodes.stream().filter(this::isFit).toList();
         List<Integer> best = fit.stream().allMatch(isShunned::test)
                 ? fit
                 : fit.stream().filter(node -> !isShunned.test(node)).toList();
-        return best.isEmpty() ? Optional.empty() : Optional.of(best.get(GroupHash.choose(group, best.size())));
+        return inSuccession.apply(best).stream().findFirst();
     }
 }

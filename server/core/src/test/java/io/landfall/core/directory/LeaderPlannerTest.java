@@ -9,170 +9,126 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.core.directory.Catalog.Group;
 import io.landfall.core.message.ToDirectory.Report.Condition;
+import io.landfall.core.message.ToDirectory.Report.Vitals;
+import io.landfall.core.wire.ClusterVersion;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class LeaderPlacerTest {
+class LeaderPlannerTest {
     private static final int LOOPS = 4;
-    private static final Condition SHUNNED = new Condition(false, true, 0, 0);
+    private static final Condition SHUNNED = new Condition(false, true, 0);
 
     @Test
-    void aLightLoadGathersEachCellOnTwoOrThreeNodesForGood() {
-        Fleet fleet = gathered();
-        assertThat(homes(fleet)).hasSizeBetween(12, 18);
-        int moves = fleet.homeChanges;
-        Random noise = new Random(1);
-        ToDoubleFunction<Group> steady = fleet.load;
-        fleet.load = group -> steady.applyAsDouble(group) * noise.nextDouble(0.7, 1.3);
-        fleet.runMinutes(5);
-        fleet.startNewTerm();
-        fleet.runMinutes(5);
-        assertThat(fleet.homeChanges).isEqualTo(moves);
-        assertThat(fleet.swaps).isZero();
-        assertThat(fleet.catalog().version() - fleet.catalog().collections().size())
-                .isLessThan(moves / 20);
+    void machinesWithSeveralLoopsAllLeadAtAnyLoad() {
+        for (int nodes : List.of(10, 30)) {
+            Fleet fleet = fleet(nodes, 2 * nodes);
+            offer(fleet, 3_000);
+            fleet.runMinutes(5);
+            assertThat(homes(fleet)).hasSize(nodes);
+        }
     }
 
+    /// Whatever the sizes, the loads, the machines and the faults are, so long as they stay.
     @Test
-    void aSmallClusterIsNotGathered() {
-        Fleet fleet = fleet(10, 20);
-        offer(fleet, 3_000);
-        fleet.runMinutes(5);
-        assertThat(homes(fleet)).hasSize(10);
-    }
-
-    @Test
-    void aSurgeSpreadsThemAtOnceAlsoInANewTerm() {
-        Fleet fleet = gathered();
-        fleet.createUpTo(30);
-        fleet.startNewTerm();
-        offer(fleet, 300_000);
-        fleet.runPeriods(2);
-        assertThat(homes(fleet)).hasSize(30);
-        assertThat(busiestNode(fleet)).isLessThan(1.2 * 300_000 * 19 / 30);
-    }
-
-    @Test
-    void aNodeThatIsStrainedSpreadsOnlyItsOwnCell() {
-        Fleet fleet = gathered();
-        Set<Integer> before = homes(fleet);
-
-        fleet.conditions.put(fleet.catalog().groups().getLast().home(), new Condition(true, false, 65, 0));
-        fleet.runPeriods(2);
-        assertThat(homes(fleet)).hasSizeBetween(before.size() + 2, before.size() + 3);
-
-        fleet.conditions.clear();
-        fleet.runMinutes(3);
-        assertThat(homes(fleet)).isEqualTo(before);
-    }
-
-    @Test
-    void aGatheredNodeThatIsShunnedOrLateIsReplacedForGood() {
-        for (Condition condition : List.of(SHUNNED, late(5_000))) {
-            Fleet fleet = gathered();
-            Set<Integer> before = homes(fleet);
-            int slow = fleet.catalog().groups().getLast().home();
-
-            fleet.conditions.put(slow, condition);
-            fleet.runPeriods(3);
-            Set<Integer> after = homes(fleet);
-            assertThat(after).hasSameSizeAs(before).doesNotContain(slow);
-            assertThat(after).filteredOn(node -> !before.contains(node)).hasSize(1);
-
-            fleet.conditions.clear();
+    void anyConstantLoadComesToRest() {
+        for (int seed = 0; seed < 60; seed++) {
+            Random random = new Random(seed);
+            int nodes = List.of(5, 5, 7, 15, 50).get(random.nextInt(5));
+            Fleet fleet = new Fleet(found(
+                    nodes, id -> node(id, "z" + id % 3, "m" + id), random.nextInt(1, 40), random.nextInt(1, 200)));
+            int loops = random.nextInt(1, 5);
+            fleet.useLoops(loops);
+            double[] loads = random.doubles(fleet.catalog().groups().size())
+                    .map(each -> 50 / (each * each + 0.002))
+                    .toArray();
+            fleet.load = group -> loads[group.id()];
+            for (int node = 0; node < nodes; node++) {
+                fleet.vitals.put(node, machine(loops, random.nextInt(4) == 0 ? random.nextInt(90) : 0));
+                fleet.conditions.put(node, new Condition(false, random.nextInt(10) == 0, random.nextInt(100)));
+            }
+            if (random.nextInt(3) == 0) {
+                fleet.prefer("z0", "z1");
+            }
+            fleet.runMinutes(45);
+            int moves = fleet.homeChanges;
             fleet.runMinutes(10);
             fleet.startNewTerm();
-            fleet.runMinutes(1);
-            assertThat(homes(fleet)).isEqualTo(after);
+            fleet.runMinutes(5);
+            assertThat(fleet.homeChanges).as("seed %d", seed).isEqualTo(moves);
         }
     }
 
     @Test
-    void aLoadThatGetsEachNodeShunnedInTurnIsSpread() {
-        Fleet fleet = gathered();
-        Group shard = fleet.catalog().groups().get(1);
-
-        for (int spell = 0; spell < 8 && !homes(fleet).containsAll(shard.members()); spell++) {
-            fleet.conditions.clear();
-            fleet.conditions.put(fleet.catalog().groups().get(1).home(), SHUNNED);
-            fleet.runPeriods(2);
-        }
-
-        assertThat(homes(fleet)).containsAll(shard.members());
-    }
-
-    @Test
-    void aLateNodeSoonLeadsNothingAndRegainsItsShareOnceItIsPrompt() {
+    void movesForLoadAddNothingToTheCatalogsHistory() {
         Fleet fleet = fleet(5, 20);
-        offer(fleet, 30_000);
-        ToDoubleFunction<Group> even = fleet.load;
-        fleet.load = group -> even.applyAsDouble(group) * (group.id() > 610 ? 20 : 1);
-        IntStream.range(0, 5).forEach(node -> fleet.conditions.put(node, late(node == 2 ? 9_000 : 4_000)));
-
-        fleet.runPeriods(6);
-        assertThat(ledBy(fleet, 2)).isLessThan(ledBy(fleet, 0) / 20);
-
-        fleet.conditions.put(2, late(4_000));
-        fleet.runMinutes(25);
-        assertThat(ledBy(fleet, 2)).isGreaterThan(ledBy(fleet, 0) / 3);
+        fleet.runMinutes(1);
+        int version = fleet.version();
+        for (int wave = 0; wave < 10; wave++) {
+            int heavy = wave % 5;
+            Catalog before = fleet.catalog();
+            fleet.load = group -> before.groups().get(group.id()).home() == heavy ? 3_000 : 1_000;
+            int moves = fleet.homeChanges;
+            fleet.runMinutes(6);
+            assertThat(fleet.homeChanges).isGreaterThan(moves);
+        }
+        assertThat(fleet.version()).isEqualTo(version);
     }
 
     @Test
-    void nodesThatAreLateForAMomentOrByLittleKeepTheirLeaders() {
+    void beforeTheUpgradeIsFinalizedTheyAreEventsAndNoCellIsGathered() {
+        Catalog founded = Catalog.founded(
+                IntStream.range(0, 5)
+                        .mapToObj(id -> node(id, "z" + id % 3, "m" + id))
+                        .toList(),
+                _ -> 1,
+                20,
+                FoundingRule.ZONES_FIRST,
+                ClusterVersion.LEADS - 1);
+        Fleet fleet = new Fleet(founded);
+        fleet.load = group -> founded.groups().get(group.id()).home() == 0 ? 9_000 : 3_000;
+        IntStream.range(0, 5).forEach(node -> fleet.vitals.put(node, new Vitals(4, 0, 0, List.of(), true, 0, 0, 0)));
+        fleet.runMinutes(2);
+
+        assertThat(fleet.homeChanges).isPositive();
+        assertThat(fleet.catalog().version()).isEqualTo(fleet.version());
+        assertThat(fleet.order()).isEmpty();
+    }
+
+    @Test
+    void aNodeThatWasShunnedInALightCellKeepsItsHomes() {
         Fleet fleet = fleet(5, 20);
         offer(fleet, 30_000);
         fleet.runMinutes(2);
         int moves = fleet.homeChanges;
 
-        for (int period = 0; period < 40; period++) {
-            fleet.conditions.clear();
-            fleet.conditions.put(4, late(600));
-            fleet.conditions.put(1 + period % 3, late(20_000));
-            fleet.runPeriods(1);
-        }
+        fleet.conditions.put(2, SHUNNED);
+        fleet.runPeriods(6);
+        fleet.conditions.clear();
+        fleet.runMinutes(2);
 
         assertThat(fleet.homeChanges).isEqualTo(moves);
     }
 
+    /// Each loses least for 15 s in turn.
     @Test
-    void aNodeThatWasShunnedGetsOnlySomeOfItsLeadersBack() {
+    void stealThatWaversOnThreeHostsMovesLeadersOnlyOnce() {
         Fleet fleet = fleet(5, 20);
         offer(fleet, 30_000);
-        fleet.runMinutes(1);
-
-        fleet.conditions.put(2, SHUNNED);
-        fleet.runPeriods(6);
-        fleet.conditions.clear();
-        fleet.runPeriods(2);
-
-        assertThat(ledBy(fleet, 2) / ledBy(fleet, 0)).isBetween(0.45, 0.8);
-    }
-
-    @Test
-    void aLateNodeKeepsItsShareInABusyCellAndSoonRegainsItWhenTheCellGrowsBusy() {
-        for (int firstRate : List.of(10_000, 50_000)) {
-            Fleet fleet = fleet(5, 20);
-            offer(fleet, firstRate);
-            fleet.afterEachPeriod = () -> IntStream.range(0, 5)
-                    .forEach(node -> fleet.conditions.put(
-                            node,
-                            new Condition(
-                                    false,
-                                    false,
-                                    (int) (15 + 40 * ledBy(fleet, node) / 190_000),
-                                    node == 2 ? 9_000 : 4_000)));
-            fleet.runMinutes(1);
-            assertThat(ledBy(fleet, 2) < ledBy(fleet, 0) / 2).isEqualTo(firstRate == 10_000);
-
-            offer(fleet, 60_000);
-            fleet.runMinutes(1);
-            assertThat(ledBy(fleet, 2)).isGreaterThan(ledBy(fleet, 0) / 2);
-        }
+        int[] period = {0};
+        fleet.afterEachPeriod = () -> {
+            int best = period[0]++ / 3 % 3;
+            IntStream.range(0, 5)
+                    .forEach(node -> fleet.vitals.put(node, machine(LOOPS, node > 2 ? 5 : node == best ? 40 : 55)));
+        };
+        fleet.runMinutes(8);
+        assertThat(ledBy(fleet, 0)).isLessThan(0.8 * ledBy(fleet, 4));
+        int moves = fleet.homeChanges;
+        fleet.runMinutes(30);
+        assertThat(fleet.homeChanges).isEqualTo(moves);
     }
 
     /// The fleet reports every group from node 0.
@@ -180,7 +136,7 @@ class LeaderPlacerTest {
     void whoeverHasTakenAShunnedNodesGroupsIsRelievedInABusyCell() {
         Fleet fleet = fleet(5, 20);
         offer(fleet, 50_000);
-        fleet.conditions.put(0, new Condition(false, false, 44, 0));
+        fleet.conditions.put(0, new Condition(false, false, 44));
         fleet.conditions.put(2, SHUNNED);
 
         fleet.runPeriods(6);
@@ -197,7 +153,7 @@ class LeaderPlacerTest {
         assertThat(homes(fleet)).hasSize(40);
 
         offer(fleet, 30_000);
-        homes(fleet).forEach(node -> fleet.conditions.put(node, new Condition(true, false, 0, 0)));
+        homes(fleet).forEach(node -> fleet.conditions.put(node, new Condition(true, false, 0)));
         fleet.startNewTerm();
         fleet.runPeriods(3);
         assertThat(homes(fleet)).hasSize(40);
@@ -207,8 +163,34 @@ class LeaderPlacerTest {
         assertThat(homes(fleet)).hasSize(100);
     }
 
-    private static Condition late(int micros) {
-        return new Condition(false, false, 20, micros);
+    @Test
+    void aSmallMachineThatIsShunnedOrDeadLosesItsRoleForGood() {
+        for (boolean dies : List.of(false, true)) {
+            Fleet fleet = byRole();
+            Set<Integer> before = homes(fleet);
+            int lost = fleet.catalog().groups().getLast().home();
+
+            if (dies) {
+                fleet.silent.add(lost);
+            } else {
+                fleet.conditions.put(lost, SHUNNED);
+            }
+            fleet.runPeriods(dies ? 5 : 2);
+            Set<Integer> after = homes(fleet);
+            assertThat(after).hasSameSizeAs(before).doesNotContain(lost);
+            assertThat(after).filteredOn(node -> !before.contains(node)).hasSize(1);
+
+            fleet.conditions.clear();
+            fleet.silent.clear();
+            fleet.runMinutes(10);
+            fleet.startNewTerm();
+            fleet.runMinutes(1);
+            assertThat(homes(fleet)).isEqualTo(after);
+        }
+    }
+
+    private static Vitals machine(int loops, int stolenPercent) {
+        return new Vitals(loops, stolenPercent, 0, List.of(), false, 0, 0, 0);
     }
 
     private static double ledBy(Fleet fleet, int node) {
@@ -219,9 +201,8 @@ class LeaderPlacerTest {
     }
 
     @Test
-    void collectionsThatAreCreatedWhileSomeCellsAreGatheredNeedNoCopy() {
-        Fleet fleet = gathered();
-        fleet.conditions.put(fleet.catalog().groups().getLast().home(), new Condition(true, false, 65, 0));
+    void collectionsThatAreCreatedWhileCellsAreLedByRoleNeedNoCopy() {
+        Fleet fleet = byRole();
         for (int batch = 0; batch < 6; batch++) {
             fleet.runPeriods(1);
             fleet.createUpTo(200);
@@ -235,9 +216,7 @@ class LeaderPlacerTest {
     void aNodeWithHalfOfItsCoresSoonLeadsLessAndKeepsThatShare() {
         Fleet fleet = fleet(5, 20);
         offer(fleet, 50_000);
-        fleet.afterEachPeriod = () -> IntStream.range(0, 5)
-                .forEach(node -> fleet.conditions.put(
-                        node, new Condition(false, false, Math.min(100, busyPercent(fleet, node)), 0)));
+        fleet.vitals.put(0, machine(LOOPS, 50));
         assertThat(busyPercent(fleet, 0)).isGreaterThan(105);
         fleet.runPeriods(8);
         assertThat(busyPercent(fleet, 0)).isLessThan(85);
@@ -247,44 +226,37 @@ class LeaderPlacerTest {
         assertThat(fleet.homeChanges).isEqualTo(moves);
     }
 
-    /// Following takes a sound node 15% of its time, and an even share of the leading 40%. Node 0 is half as fast.
+    /// Following takes a sound node 15% of its time, and an even share of the leading 40%. Node 0 is half as
+    /// fast.
     private static int busyPercent(Fleet fleet, int node) {
         return (node == 0 ? 2 : 1) * (int) (15 + 40 * ledBy(fleet, node) / 190_000);
     }
 
     @Test
-    void aDeadNodesLeadersAreGatheredOnAnother() {
-        Fleet fleet = gathered();
-        int dead = fleet.catalog().groups().getLast().home();
-        int before = homes(fleet).size();
-        fleet.silent.add(dead);
-        fleet.runMinutes(1);
-        assertThat(homes(fleet)).hasSize(before).doesNotContain(dead);
-    }
-
-    @Test
     void aLoadThatComesAndGoesIsSoonLeftSpread() {
-        Fleet fleet = gathered();
+        Fleet fleet = byRole();
         int moves = 0;
         for (int wave = 0; wave < 5; wave++) {
             moves = fleet.homeChanges;
             offer(fleet, 200_000);
             fleet.runMinutes(1);
-            offer(fleet, 30_000);
+            offer(fleet, 10_000);
             fleet.runMinutes(5);
         }
-        assertThat(homes(fleet)).hasSize(30);
+        assertThat(homes(fleet)).hasSize(50);
         assertThat(fleet.homeChanges).isEqualTo(moves);
     }
 
     @Test
     void aClusterGrownFromFiveLeadsLikeOneFormedAtThirty() {
-        Fleet formed = gathered();
+        Fleet formed = fleet(30, 20);
+        offer(formed, 30_000);
+        formed.runMinutes(15);
         Fleet grown = fleet(5, 20);
         offer(grown, 30_000);
         IntStream.range(5, 30).forEach(id -> grown.join("z" + id % 3, "m" + id));
         grown.runMinutes(15);
-        assertThat(homes(grown)).hasSizeLessThanOrEqualTo(homes(formed).size());
+        assertThat(homes(grown)).hasSameSizeAs(homes(formed));
         assertThat(busiestNode(grown)).isLessThan(1.1 * busiestNode(formed));
         assertThat(busiestLoop(grown)).isLessThan(1.1 * busiestLoop(formed));
     }
@@ -334,12 +306,13 @@ class LeaderPlacerTest {
         assertThat(homes(fleet)).hasSize(5);
     }
 
-    private static Fleet gathered() {
-        Fleet fleet = fleet(30, 60);
-        offer(fleet, 30_000);
-        fleet.runPeriods(10);
-        assertThat(homes(fleet)).hasSize(30);
-        fleet.runMinutes(1);
+    private static Fleet byRole() {
+        Fleet fleet = new Fleet(found(50, id -> node(id, "z" + id % 3, "m" + id), 100, 0));
+        fleet.runPeriods(1);
+        fleet.createUpTo(300);
+        offer(fleet, 10_000);
+        fleet.runPeriods(1);
+        assertThat(homes(fleet)).hasSize(20);
         return fleet;
     }
 
