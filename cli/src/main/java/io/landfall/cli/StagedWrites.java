@@ -4,8 +4,6 @@ import com.google.protobuf.ByteString;
 import io.landfall.api.Action;
 import io.landfall.api.Entry;
 import io.landfall.api.Put;
-import io.landfall.core.model.LapseNames;
-import io.landfall.core.wire.Bytes;
 import io.landfall.server.process.ExportedKey;
 import io.landfall.server.process.StagedVerdicts.Verdict;
 import io.landfall.server.process.UnderWay.Staged;
@@ -21,7 +19,7 @@ import java.util.stream.Stream;
 
 /// Applies the staged parts that land to one copy's keys, as those pass through it in order.
 final class StagedWrites implements Consumer<ExportedKey> {
-    private record Write(String transaction, Action action) {}
+    private record Write(Staged staged, Action action) {}
 
     private final NavigableMap<ByteString, List<Write>> writes =
             new TreeMap<>(ByteString.unsignedLexicographicalComparator());
@@ -37,7 +35,7 @@ final class StagedWrites implements Consumer<ExportedKey> {
                                 ? action.getAdd().getKey()
                                 : action.getDelete().getKey();
                 writes.computeIfAbsent(ByteString.copyFromUtf8(key), _ -> new ArrayList<>())
-                        .add(new Write(staged.id(), action));
+                        .add(new Write(staged, action));
             }
         });
     }
@@ -95,7 +93,7 @@ final class StagedWrites implements Consumer<ExportedKey> {
     /// Any write but a lapse's add ends the key's expiry. It gets no revision, since it has not landed.
     private static ExportedKey after(ExportedKey stored, Write write) {
         Entry before = stored.entry();
-        Entry.Builder entry = Entry.newBuilder().setKey(before.getKey()).setTransaction(write.transaction);
+        Entry.Builder entry = Entry.newBuilder().setKey(before.getKey()).setTransaction(write.staged.id());
         Put put = write.action.getPut();
         switch (put.getValueCase()) {
             case TEXT -> entry.setText(put.getText());
@@ -105,7 +103,7 @@ final class StagedWrites implements Consumer<ExportedKey> {
         }
         if (write.action.hasAdd()) {
             entry.setInt(before.getInt() + write.action.getAdd().getDelta());
-            if (LapseNames.homeOf(Bytes.of(write.transaction)).isPresent()) {
+            if (write.staged.isLapse()) {
                 return new ExportedKey(entry.build(), stored.expiry());
             }
         }

@@ -6,6 +6,7 @@ import io.landfall.core.ledger.BeginRecord;
 import io.landfall.core.ledger.OfflineShard;
 import io.landfall.core.model.ConvoyReport;
 import io.landfall.core.model.PartState;
+import io.landfall.core.model.LapseNames;
 import io.landfall.core.model.Roster;
 import io.landfall.core.model.Ticket;
 import io.landfall.core.model.TransactionId;
@@ -46,6 +47,10 @@ public sealed interface UnderWay {
     record Staged(Ticket ticket, String id, boolean atomic, boolean revoked, Part part) implements UnderWay {
         public TransactionId parsedId() {
             return TransactionId.parse(Bytes.of(id));
+        }
+
+        public boolean isLapse() {
+            return LapseNames.homeOf(Bytes.of(id)).isPresent();
         }
     }
 
