@@ -64,6 +64,11 @@ class LandfallError(Exception):
         return (key.collection, key.key) if self.proto.HasField("saturated_key") else None
 
     @property
+    def disk_full(self) -> bool:
+        """For FAILED_PRECONDITION: whether the cluster's disks are too full for the call. Its name is still open."""
+        return self.proto.disk_full
+
+    @property
     def locked(self) -> LockedKey | None:
         """For DEADLINE_EXCEEDED: the key that an atomic transaction kept the call from, and what that waits for."""
         return locked_key_of(self.proto)

@@ -70,6 +70,14 @@ public final class LandfallException extends RuntimeException {
         return failure.hasSaturatedKey() ? Optional.of(failure.getSaturatedKey()) : Optional.empty();
     }
 
+    /**
+     * For {@code FAILED_PRECONDITION}: whether the cluster's disks are too full for the call. It is no loss. The name is
+     * still open, so make the same call again once there is room.
+     */
+    public boolean isDiskFull() {
+        return failure.getDiskFull();
+    }
+
     /** For {@code DEADLINE_EXCEEDED}: the key that an atomic transaction kept the call from, and what that waits for. */
     public Optional<LockedKey> locked() {
         return failure.hasLocked() ? Optional.of(failure.getLocked()) : Optional.empty();

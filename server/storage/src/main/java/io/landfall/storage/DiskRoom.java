@@ -7,13 +7,29 @@ import java.util.function.LongSupplier;
 final class DiskRoom {
     private final LongSupplier freeBytes;
     private final AtomicLong reservedBytes = new AtomicLong();
+    private volatile long keptBytes;
+    private volatile boolean isShort;
 
     DiskRoom(LongSupplier freeBytes) {
         this.freeBytes = freeBytes;
     }
 
     long spareBytes() {
-        return freeBytes.getAsLong() - reservedBytes.get();
+        return freeBytes.getAsLong() - reservedBytes.get() - keptBytes;
+    }
+
+    /// See [Store#keepFree].
+    void keepFree(long bytes, boolean isShort) {
+        keptBytes = bytes;
+        this.isShort = isShort;
+    }
+
+    boolean isShort() {
+        return isShort;
+    }
+
+    long reservedBytes() {
+        return reservedBytes.get();
     }
 
     /// The other half is for what is written meanwhile. Running out of space would stop the node.

@@ -3,7 +3,9 @@ package io.landfall.storage;
 import io.landfall.storage.Store.Glimpse;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -36,6 +38,7 @@ final class WriteBuffers implements AutoCloseable {
     private final int mostBytesOfOne;
     private final List<Lane> lanes;
     private final Map<Integer, WriteBuffer> byGroup = new ConcurrentHashMap<>();
+    private final LongAdder written = new LongAdder();
 
     /// @param bytes for all groups. One may take a part of it, which bounds the time that its draining takes.
     WriteBuffers(Database database, Generations generations, int lanes, long bytes) {
@@ -65,6 +68,7 @@ final class WriteBuffers implements AutoCloseable {
     private void inLane(int group, EncodedRows write, Consumer<Lane> task) {
         database.requireOpen();
         database.backgroundRate().count(write.size());
+        written.add(write.size());
         try {
             inLane(group, task);
         } catch (OutOfMemoryError e) {
@@ -117,6 +121,23 @@ final class WriteBuffers implements AutoCloseable {
                 buffer.clear();
             }
         }));
+    }
+
+    long bytesOf(int group) {
+        return byGroup.get(group) instanceof WriteBuffer buffer ? buffer.size() : 0;
+    }
+
+    Set<Integer> groups() {
+        return Set.copyOf(byGroup.keySet());
+    }
+
+    /// What all groups have been given since the store was opened.
+    long writtenBytes() {
+        return written.sum();
+    }
+
+    long bufferedBytes() {
+        return byGroup.values().stream().mapToLong(WriteBuffer::size).sum();
     }
 
     boolean hasIndex(int group) {

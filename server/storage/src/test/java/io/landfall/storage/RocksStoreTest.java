@@ -190,6 +190,31 @@ class RocksStoreTest {
     }
 
     @Test
+    void eachGroupsBytesAreKnownBeforeAFlushAfterItAndAfterARestart() {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int i = 0; i < 400; i++) {
+            byte[] key = bytes("row " + i);
+            byte[] noise = new byte[10_000];
+            random.nextBytes(noise);
+            store.write(i % 4 == 0 ? 5 : 1, rows -> {
+                        rows.put(Table.STATE, bytes("applied"), key);
+                        rows.put(Table.KEYS, key, noise);
+                    })
+                    .join();
+        }
+        assertThat(store.space().unflushedBytes()).isGreaterThan(4_000_000);
+        for (Runnable step : List.<Runnable>of(() -> {}, () -> store.flush().join(), this::crash)) {
+            step.run();
+            store.measureGroups();
+            assertThat(store.bytesOf(1)).isBetween(2_700_000L, 3_300_000L);
+            assertThat(store.bytesOf(5)).isBetween(900_000L, 1_100_000L);
+            assertThat(store.bytesOf(2)).isZero();
+        }
+        assertThat(store.space().unflushedBytes()).isLessThan(100_000);
+        assertThat(store.space().rewriteBytes()).as("both are in one family").isBetween(4_000_000L, 5_000_000L);
+    }
+
+    @Test
     void theSpaceOfAnAbandonedCopyIsGivenBackAfterARestart() throws IOException {
         SplittableRandom random = new SplittableRandom(1);
         Store.Import copy = store.startImport(1);

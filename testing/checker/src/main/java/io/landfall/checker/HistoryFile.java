@@ -28,6 +28,7 @@ public final class HistoryFile {
             header.addProperty("true_clocks", history.conditions().trueClocks());
             header.addProperty("retention", history.conditions().retention());
             header.addProperty("upgrade", history.conditions().upgrade());
+            header.addProperty("full_disks", history.conditions().fullDisks());
             header.addProperty("healed", history.healedNanos());
             out.append(header.toString()).append('\n');
             for (History.Note note : history.notes()) {
@@ -84,7 +85,8 @@ public final class HistoryFile {
                     header.get("only_crashes").getAsBoolean(),
                     header.get("true_clocks").getAsBoolean(),
                     header.has("retention") && header.get("retention").getAsBoolean(),
-                    header.has("upgrade") && header.get("upgrade").getAsBoolean()));
+                    header.has("upgrade") && header.get("upgrade").getAsBoolean(),
+                    header.has("full_disks") && header.get("full_disks").getAsBoolean()));
             history.healed(header.get("healed").getAsLong());
             return history;
         } catch (RuntimeException e) {

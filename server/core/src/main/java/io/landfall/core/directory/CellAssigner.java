@@ -66,7 +66,7 @@ final class CellAssigner {
             double wanted = (loadPerNode(from) - loadPerNode(to)) / surplus;
             int[] crowding = crowdingByLoop(from, to, kind);
             Optional<Group> chosen = draft.groupsOf(from, kind).stream()
-                    .filter(hysteresis::mayMove)
+                    .filter(group -> hysteresis.mayMove(group) && draft.bytes.isWelcomeIn(to, group))
                     .min(comparingLong((Group group) -> -membersIn(to, group))
                             .thenComparingInt(group -> crowding[group.id() % crowding.length])
                             .thenComparing(draft.nearest(wanted)));
@@ -95,7 +95,7 @@ final class CellAssigner {
                 return;
             }
             draft.groupsOf(from, PlacementDraft.Kind.COLLECTION).stream()
-                    .filter(hysteresis::mayMove)
+                    .filter(group -> hysteresis.mayMove(group) && draft.bytes.isWelcomeIn(to, group))
                     .min(comparingDouble(group -> peakAfter(group, to)))
                     .filter(group -> peakAfter(group, to) < limit)
                     .filter(_ -> mayTake.test(to) && hysteresis.hasLastedForACopy("cell " + from))

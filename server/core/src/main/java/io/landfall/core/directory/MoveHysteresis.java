@@ -29,6 +29,11 @@ final class MoveHysteresis {
         return nodeLoad >= leastLoad;
     }
 
+    /// Whether a group with this load can move without changing much how busy any node is.
+    boolean isQuiet(double groupLoad) {
+        return groupLoad < Math.min(leastLoad, BalancingSettings.defaults().leastLoad()) / 10;
+    }
+
     void nextWeighing() {
         weighing++;
         streaksBefore = streaks;
@@ -45,6 +50,11 @@ final class MoveHysteresis {
         return hasLasted(reason, WEIGHINGS_BEFORE_A_COPY);
     }
 
+    /// For a reason that does not come and go as load does, and need only be seen twice.
+    boolean isConfirmed(String reason) {
+        return hasLasted(reason, 2);
+    }
+
     private boolean hasLasted(String reason, int weighings) {
         int streak = streaksBefore.getOrDefault(reason, 0) + 1;
         streaks.put(reason, streak % weighings);
@@ -57,6 +67,11 @@ final class MoveHysteresis {
 
     void moved(Group group) {
         metrics.accept(Metric.MOVED_FOR_LOAD);
+        movedAt.put(group.id(), weighing);
+    }
+
+    void movedForBytes(Group group) {
+        metrics.accept(Metric.MOVED_FOR_BYTES);
         movedAt.put(group.id(), weighing);
     }
 }

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 /// reported that one done. The leader adds the new voter before it drops the old, so a group never has fewer than five.
 ///
 /// Only a few groups are on their way to one node at once, and none is sent to a node that does not answer, or whose
-/// heap is full.
+/// heap is full, or on whose disk it does not fit.
 final class ReplicaBalancer {
     private record Swap(Node out, Node in) {}
 
@@ -48,6 +48,7 @@ final class ReplicaBalancer {
             for (int member : group.members()) {
                 if (draft.groupReports.isOnItsWayTo(group, member)) {
                     arriving.merge(member, 1, Integer::sum);
+                    draft.disks.claim(group.id(), member);
                 }
             }
         }
@@ -56,6 +57,7 @@ final class ReplicaBalancer {
     /// Takes groups off the nodes in this state.
     void vacate(Node.State state) {
         boolean anyIsFull = active().anyMatch(draft::isFull);
+        long fitAnywhere = draft.disks.bytesThatFitAnywhere();
         Map<Integer, Wish> byFullNode = new HashMap<>();
         scanner.walk("vacate " + state, draft.groups(), group -> {
             List<Node> leaving = draft.membersOf(group).stream()
@@ -69,7 +71,9 @@ final class ReplicaBalancer {
                             .toList();
             if (!free.isEmpty()) {
                 best(group, free)
-                        .or(() -> anyIsFull ? pastTheFull(group, free.getFirst()) : Optional.empty())
+                        .or(() -> anyIsFull || draft.disks.bytesOf(group.id()) > fitAnywhere
+                                ? pastTheFull(group, free.getFirst())
+                                : Optional.empty())
                         .ifPresentOrElse(swap -> make(group, swap), () -> {
                             if (anyIsFull) {
                                 wishes(group, free.getFirst())
@@ -108,14 +112,16 @@ final class ReplicaBalancer {
             if (wish == null
                     || !wish.group.equals(draft.group(wish.group.id()))
                     || !takesArrivals(full)
-                    || !draft.isJustFull(full)) {
+                    || !draft.isJustFull(full)
+                    || !fits(wish.group, full)) {
                 continue;
             }
             if (!draft.groupReports.isSettled(other) || !draft.isInPlace(other) || !allAnswer(other)) {
                 return;
             }
-            List<Node> takers =
-                    draft.nodesOf(other.cell()).stream().filter(this::hasRoom).toList();
+            List<Node> takers = draft.nodesOf(other.cell()).stream()
+                    .filter(node -> hasRoom(node, other))
+                    .toList();
             scanner.weighed(draft.nodesOf(other.cell()).size());
             Optional<Swap> away = bestAmong(takers, other, full, false);
             if (away.isPresent()) {
@@ -129,7 +135,7 @@ final class ReplicaBalancer {
     /// A full node may never have room, so a group that must leave another does not wait for it.
     private Optional<Swap> pastTheFull(Group group, Node out) {
         boolean waits =
-                goal(group).stream().anyMatch(node -> !group.members().contains(node.id()) && draft.isFull(node));
+                goal(group).stream().anyMatch(node -> !group.members().contains(node.id()) && !canHold(node, group));
         return waits
                 ? bestAmong(active().filter(draft.liveness::isHeard).toList(), group, out, draft.isForcedOut(out))
                 : Optional.empty();
@@ -167,6 +173,35 @@ final class ReplicaBalancer {
         }
     }
 
+    /// Nor does any group wait for a member that has no room for the copy that it needs, as after a replacement.
+    void passOverTheCramped() {
+        for (Node cramped : active().toList()) {
+            List<Group> waiting = draft.disks.unfitOn(cramped).stream()
+                    .filter(draft::has)
+                    .map(draft::group)
+                    .filter(group -> group.members().contains(cramped.id()))
+                    .toList();
+            scanner.walk("cramped " + cramped.id(), waiting, group -> {
+                if (draft.groupReports.isSettled(group) || draft.groupReports.isWithout(group, cramped.id())) {
+                    bestAmong(active().filter(draft.liveness::isHeard).toList(), group, cramped, false)
+                            .ifPresent(swap -> make(group, swap));
+                }
+            });
+        }
+    }
+
+    /// Whether a group that is in place may now go from the one node to the other.
+    boolean maySwap(Group group, Node out, Node in) {
+        return group.members().contains(out.id())
+                && !group.members().contains(in.id())
+                && hasRoom(in, group)
+                && draft.cells.isSound(after(group, new Swap(out, in)));
+    }
+
+    void swap(Group group, Node out, Node in) {
+        make(group, new Swap(out, in));
+    }
+
     private void passOver(Group group, Node unreached) {
         List<Node> draining = draft.drainingIn(group);
         if (draining.isEmpty() && draft.absentIn(group).isEmpty()) {
@@ -200,13 +235,13 @@ final class ReplicaBalancer {
         FailureDomains failureDomains = draft.cells.failureDomains();
         ReplicaCounts shares = draft.shares(draft.kindOf(group));
         return candidates.stream()
-                .filter(in -> !group.members().contains(in.id()) && !draft.isFull(in))
+                .filter(in -> !group.members().contains(in.id()) && canHold(in, group))
                 .map(in -> new Swap(out, in))
                 .min(comparingInt((Swap swap) -> failureDomains.cost(after(group, swap)))
-                        .thenComparing(swap -> !hasRoom(swap.in))
+                        .thenComparing(swap -> !hasRoom(swap.in, group))
                         .thenComparing(swap -> !draft.belongs(swap.in, group))
                         .thenComparingInt(swap -> shares.held(swap.in)))
-                .filter(swap -> hasRoom(swap.in))
+                .filter(swap -> hasRoom(swap.in, group))
                 .filter(swap -> forced || keepsItsSpread(group, swap));
     }
 
@@ -271,6 +306,7 @@ final class ReplicaBalancer {
                         .filter(group -> group.members().contains(out.id())
                                 && !group.members().contains(in.id()))
                         .filter(group -> draft.groupReports.isSettled(group) && draft.isInPlace(group))
+                        .filter(group -> fits(group, in) && draft.bytes.isWelcomeOn(in, group, out))
                         .filter(group -> draft.cells.isSound(after(group, swap)))
                         .findFirst();
                 if (movable.isPresent()) {
@@ -291,7 +327,7 @@ final class ReplicaBalancer {
                 .pick(
                         draft.nodesOf(group.cell()),
                         comparing((Node node) -> !group.members().contains(node.id()))
-                                .thenComparing(node -> !hasRoom(node))
+                                .thenComparing(node -> !hasRoom(node, group))
                                 .thenComparingInt(shares::held));
     }
 
@@ -306,7 +342,7 @@ final class ReplicaBalancer {
                 .sorted(bestSpread)
                 .toList();
         return swaps.stream()
-                .filter(swap -> hasRoom(swap.in))
+                .filter(swap -> hasRoom(swap.in, group))
                 .filter(swap -> failureDomains.cost(after(group, swap)) <= before
                         || bestSpread.compare(swap, swaps.getFirst()) == 0)
                 .findFirst();
@@ -327,6 +363,7 @@ final class ReplicaBalancer {
         draft.set(stays ? next : next.homedAt(neediest.id()));
         draft.groupReports.membersChanged(group.id(), Integer.MAX_VALUE);
         arriving.merge(swap.in.id(), 1, Integer::sum);
+        draft.disks.claim(group.id(), swap.in.id());
     }
 
     private Stream<Node> active() {
@@ -335,6 +372,24 @@ final class ReplicaBalancer {
 
     private List<Node> after(Group group, Swap swap) {
         return draft.membersOf(group.swap(swap.out.id(), swap.in.id()));
+    }
+
+    private boolean hasRoom(Node node, Group group) {
+        return hasRoom(node) && fits(group, node);
+    }
+
+    private boolean fits(Group group, Node node) {
+        return holdsACopy(node, group) || draft.disks.fits(group.id(), node);
+    }
+
+    /// Whether it will have room once the groups that are on their way to it have arrived, as far as is known.
+    private boolean canHold(Node node, Group group) {
+        return !draft.isFull(node) && (holdsACopy(node, group) || draft.disks.fitsAlone(group.id(), node));
+    }
+
+    private boolean holdsACopy(Node node, Group group) {
+        return draft.groupReports.voters(group).contains(node.id())
+                && !draft.disks.unfitOn(node).contains(group.id());
     }
 
     private boolean hasRoom(Node node) {

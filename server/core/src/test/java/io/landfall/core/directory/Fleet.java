@@ -8,15 +8,20 @@ import io.landfall.core.directory.Catalog.Node;
 import io.landfall.core.message.ToDirectory;
 import io.landfall.core.message.ToDirectory.Report;
 import io.landfall.core.message.ToGateway;
+import io.landfall.core.model.DiskLevel;
+import io.landfall.core.model.DiskReport;
+import io.landfall.core.model.FullDisks;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToIntBiFunction;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /// Reports to a [PlacementScheduler] as a cluster would whose groups take one period for each move. It fails the test
@@ -35,6 +40,11 @@ final class Fleet {
     /// Of a group's members that are not silent.
     ToIntBiFunction<Group, List<Integer>> leader = (_, live) -> live.getFirst();
 
+    /// By node, for all the groups that it holds. Null for nodes that report no disk.
+    @Nullable
+    IntToLongFunction diskBytes;
+
+    ToLongFunction<Group> bytes = _ -> 0;
     int swaps;
     int homeChanges;
 
@@ -206,9 +216,39 @@ final class Fleet {
                                 led.getOrDefault(node.id(), List.of()),
                                 mostGroups.applyAsInt(node.id()),
                                 conditions.getOrDefault(node.id(), Report.Condition.SOUND),
-                                vitals.get(node.id())));
+                                vitals.get(node.id()),
+                                diskOf(node.id(), led.getOrDefault(node.id(), List.of()))));
             }
         }
+    }
+
+    long bytesOn(int node) {
+        return catalog().groups().stream()
+                .filter(group -> voters.getOrDefault(group.id(), List.of()).contains(node))
+                .mapToLong(bytes)
+                .sum();
+    }
+
+    /// Merging needs a quarter of what the node holds.
+    private @Nullable DiskReport diskOf(int node, List<Report.Led> led) {
+        if (diskBytes == null) {
+            return null;
+        }
+        long capacity = diskBytes.applyAsLong(node);
+        long room = capacity - bytesOn(node) * 5 / 4;
+        List<DiskReport.Size> sizes = led.stream()
+                .map(one -> new DiskReport.Size(
+                        one.group(), bytes.applyAsLong(catalog().groups().get(one.group()))))
+                .toList();
+        return new DiskReport(
+                node,
+                room < 0 ? DiskLevel.NEARLY_FULL : DiskLevel.ROOMY,
+                room,
+                capacity,
+                sizes,
+                List.of(),
+                FullDisks.NONE,
+                1);
     }
 
     private void follow(Catalog before) {

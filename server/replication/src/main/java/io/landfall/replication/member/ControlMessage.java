@@ -38,7 +38,13 @@ sealed interface ControlMessage {
     record Confirmed(long nonce, LogEnd entry) implements ControlMessage {}
 
     /// The leader has no entries up to this point, so a member that lacks them needs a copy.
-    record CopyOffer(int term, SnapshotMetadata oldest) implements ControlMessage {}
+    ///
+    /// @param bytes about what the copy takes, or 0 if the leader does not say
+    record CopyOffer(int term, SnapshotMetadata oldest, long bytes) implements ControlMessage {
+        CopyOffer(int term, SnapshotMetadata oldest) {
+            this(term, oldest, 0);
+        }
+    }
 
     record PageRequest(long copy, int number) implements ControlMessage {}
 
@@ -83,8 +89,13 @@ sealed interface ControlMessage {
             }
             case Confirmed(long nonce, LogEnd entry) ->
                 ValueCodec.writeEnd(out.writeByte(FIRST_KIND + 2).writeLong(nonce), entry.term(), entry.index());
-            case CopyOffer(int term, SnapshotMetadata oldest) ->
-                ValueCodec.writePoint(out.writeByte(FIRST_KIND + 3).writeInt(term), oldest);
+            case CopyOffer offer
+            when offer.bytes == 0 ->
+                ValueCodec.writePoint(out.writeByte(FIRST_KIND + 3).writeInt(offer.term), offer.oldest);
+            case CopyOffer offer -> {
+                ValueCodec.writePoint(out.writeByte(FIRST_KIND + 12).writeInt(offer.term), offer.oldest);
+                out.writeLong(offer.bytes);
+            }
             case PageRequest(long copy, int number) ->
                 out.writeByte(FIRST_KIND + 4).writeLong(copy).writeInt(number);
             case Page page -> {
@@ -128,6 +139,7 @@ sealed interface ControlMessage {
                         in.readBoolean());
             case 2 -> new Confirmed(in.readLong(), ValueCodec.readEnd(in));
             case 3 -> new CopyOffer(in.readInt(), ValueCodec.readPoint(in));
+            case 12 -> new CopyOffer(in.readInt(), ValueCodec.readPoint(in), in.readLong());
             case 4 -> new PageRequest(in.readLong(), in.readInt());
             case 5 ->
                 new Page(in.readLong(), in.readInt(), in.readInt(), ValueCodec.readPoint(in), ValueCodec.readBytes(in));

@@ -1,11 +1,13 @@
 package io.landfall.replication.member;
 
+import io.landfall.replication.Room;
 import io.landfall.replication.StateStore;
 import org.jspecify.annotations.Nullable;
 
 /// Fetches a copy of the state for a member that is behind all of its leader's entries, a page at a time.
 ///
-/// The member goes on voting meanwhile. Its log moves to the copy's point only once the copy is durable.
+/// The member goes on voting meanwhile. Its log moves to the copy's point only once the copy is durable. A copy
+/// for which the disk has no [Room] does not begin, and the leader goes on offering it.
 final class SnapshotReceiver {
     private final RaftMember member;
     private final RaftWorker worker;
@@ -42,8 +44,12 @@ final class SnapshotReceiver {
                 useOwnState(oldest, offer.term());
             }
         } else if (worker.copySlots().take()) {
-            copy = new Copy(source);
-            copy.ask();
+            if (worker.store().room().claim(member.group(), offer.bytes()).orElse(null) instanceof Room.Claim claim) {
+                copy = new Copy(source, claim);
+                copy.ask();
+            } else {
+                worker.copySlots().release();
+            }
         }
     }
 
@@ -116,10 +122,12 @@ final class SnapshotReceiver {
         long movedAt = worker.now();
         boolean adding;
         private final StateStore.Import pages = worker.store().startImport(member.group());
+        private final Room.Claim claim;
         private @Nullable SnapshotMetadata point;
         private int next;
 
-        Copy(int source) {
+        Copy(int source, Room.Claim claim) {
+            this.claim = claim;
             this.source = source;
         }
 
@@ -150,7 +158,10 @@ final class SnapshotReceiver {
                     installing = null;
                     lastInstallTicks = worker.now() - installBegunAt;
                     worker.copySlots().release();
+                    claim.release();
                 });
+            } else if (!claim.admits(page.bytes().length)) {
+                abandon();
             } else {
                 adding = true;
                 worker.await(pages.add(page.bytes()), _ -> added());
@@ -171,6 +182,7 @@ final class SnapshotReceiver {
         void discard() {
             worker.count(RaftEvent.COPIES_ABANDONED);
             pages.abandon();
+            claim.release();
             worker.copySlots().release();
         }
     }

@@ -78,7 +78,8 @@ final class ExpiryLoad extends SideLoad {
         Transaction.Builder transaction = Transaction.newBuilder().setId(nextId());
         part(transaction, collections.getFirst()).addDeleteRangesBuilder().setPrefix("none/");
         send(Call.newBuilder().setSubmit(transaction), result -> {
-            if (result.failedWith(Status.Code.FAILED_PRECONDITION)) {
+            if (result.failedWith(Status.Code.FAILED_PRECONDITION)
+                    && !result.heard().getFailure().getDiskFull()) {
                 isGuarded = false;
             } else if (isGuarded == null && result.heard().hasOutcome()) {
                 isGuarded = true;

@@ -25,6 +25,9 @@ final class Rows {
         /// The keys of the rows whose checksums no longer match.
         final NavigableSet<byte[]> rotten = new TreeSet<>(Arrays::compareUnsigned);
 
+        /// Of its keys and values.
+        long bytes;
+
         Group() {
             this(new TreeMap<>(Arrays::compareUnsigned));
         }
@@ -42,11 +45,14 @@ final class Rows {
             Group copy = new Group();
             copy.rows.putAll(rows);
             copy.rotten.addAll(rotten);
+            copy.bytes = bytes;
             return copy;
         }
 
-        private byte @Nullable [] set(byte[] key, byte @Nullable [] value) {
-            return value == null ? rows.remove(key) : rows.put(key, value);
+        byte @Nullable [] set(byte[] key, byte @Nullable [] value) {
+            byte[] old = value == null ? rows.remove(key) : rows.put(key, value);
+            bytes += (value == null ? 0 : key.length + value.length) - (old == null ? 0 : key.length + old.length);
+            return old;
         }
     }
 
@@ -79,6 +85,14 @@ final class Rows {
         Group before = group(group);
         groups.put(group, rows);
         unflushed.add(new Undo(++writes, group, all -> all.groups.put(group, before.copy())));
+    }
+
+    long bytes() {
+        return groups.values().stream().mapToLong(group -> group.bytes).sum();
+    }
+
+    long bytesOf(int group) {
+        return groups.get(group) instanceof Group rows ? rows.bytes : 0;
     }
 
     long writes() {

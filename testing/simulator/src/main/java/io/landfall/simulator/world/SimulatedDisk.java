@@ -67,6 +67,10 @@ public final class SimulatedDisk implements Disk {
         }
     }
 
+    long bytes() {
+        return files.values().stream().mapToLong(file -> file.size).sum();
+    }
+
     public SimulatedDisk copy() {
         SimulatedDisk copy = new SimulatedDisk(random);
         files.forEach((name, file) -> copy.files.put(name, copy.new MemoryFile(Arrays.copyOf(file.bytes, file.size))));
