@@ -33,7 +33,7 @@ A restore of an old cut also downloads every later chain whole, though it reads 
 A follower used to wait while a full backup was copied, so a daily one would have raised the age by the whole copy each day. Now the next chain is copied as a hidden draft, verified, and caught up. Only then is the old one closed.
 
 That broke an assumption of the restore: that a later chain's rows are later. A draft reads a name's row, a retry of that name lands, and the old chain records that. A restore of the old chain then put the draft's row back, and the name could land again.
-Reading `RestoredShard` found this, before any test. A restore now skips whatever of the later chain the earlier one has. Such a chain has format 4, so that an earlier build refuses it.
+Reading `RestoredShard` found this, before any test. The first test of it passed without the fix, since a first attempt that was resolved is put right by another rule. One that fails a check is not. A restore now skips whatever of the later chain the earlier one has. Such a chain has format 4, so that an earlier build refuses it.
 
 ## The cipher: a wrong guess
 
@@ -48,6 +48,27 @@ The first form had one AES-GCM call for each object. Verifying 347 MB took 18 CP
 | MD5 and SHA-256, which S3 asks for | 59 and 76 | 32 and 17 |
 
 So an object is a row of chunks. Each object has its own key, so nonces are just positions. A key's ID is in the head, with a checksum, so a wrong key is never reported as damage. That matters, since `--full` passes over a damaged chain.
+
+## Figures
+
+One quiet 32-core machine held the five nodes, the command and SeaweedFS, with one disk. The build was `66494135`, untrained.
+
+| `in-a-bucket.sh tools/measure.sh --rate 30000 --ramp 8 --warmup 16 --seconds 32`, with `BACKUP=1 FULL_EVERY=20s` | | | |
+| --- | --- | --- | --- |
+| Steal, cores | 1.37 | 0.81 | 0.01 |
+| The last cut's age at the median, s | 1.3 | 1.3 | 1.2 |
+| At most, s. The aim is 5: **missed** | 6.8 | 8.4 | 9.1 |
+
+The runs kept no timeline, so we do not know whether the peak is the follower's start or a new chain's takeover. The takeover is the suspect: the old chain gets no cut while the draft copies its last stretch.
+
+| `speed.sh 100 800 200`: 927 MB, whole commands, MB/s | A folder | A bucket |
+| --- | --- | --- |
+| The first full backup, with its verification | 92, 125, 119 | 46, 48 |
+| A later one | 94, 138, 137 | 49, 51 |
+| `verify` | 447, 488, 477 | not measured |
+| Restore | 105, 102 | not measured |
+
+Our own time limits cut off one restore from a folder, and each from a bucket. Since that is the same restore after a download, it must be slower, and so probably misses 100.
 
 ## What tests and rereading found
 

@@ -313,7 +313,8 @@ class BucketBackupTest {
     void aChainThatOverlapsTheOneBeforeItTakesNothingBackFromIt(boolean isInABucket) {
         BackupFolder folder = isInABucket ? bucket.folder() : new BackupFolder(temp.resolve("folder"));
         Runnable lose = () -> {
-            assertThat(old.call("resolve { id: 'retried' }").getOutcome().getOutcome())
+            String stale = "submit { id: 'retried' parts { collection: 'orders' checks { key: 'n' revision: 99 } } }";
+            assertThat(old.call(stale).getOutcome().getOutcome())
                     .isEqualTo(Outcome.Kind.LOST);
             old.pass(3);
         };
