@@ -1,5 +1,7 @@
 # Gathering leaders
 
+**Replaced** by [one planner](leader-plan.md).
+
 **The problem.** Every coordinator talks to every collection's leader. On thirty nearly idle machines the median was 85 ms, against about 40 on five, and half of a busy node's packets were between leaders, by a model.
 
 ## The design

@@ -1,5 +1,7 @@
 # Machines that are unequal
 
+**Replaced** by [one planner](leader-plan.md).
+
 **The problem.** A booking needs five of thirty leaders, so each machine is in a sixth of all bookings, and the worst one sets p99. On virtual machines two to five of thirty lose two cores or more at any time, and which ones changes within half a minute.
 [The sittings](thirty-machines.md) have the runs. Each option had one, on other hosts, so only the figures by node can be trusted, and not a comparison of the waits.
 

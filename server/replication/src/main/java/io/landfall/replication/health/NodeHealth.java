@@ -39,6 +39,10 @@ final class NodeHealth {
 
     private static final double WITHOUT_ROOM = 0.45;
 
+    /// The directory spreads a gathered cell whose leader is this busy. Below that, nothing else would end its
+    /// delays.
+    private static final double FULL = 0.9;
+
     private final int self;
     private final Runnable begun;
     private @Nullable Symptom shunned;
@@ -61,8 +65,7 @@ final class NodeHealth {
         Symptom symptom = isStalled ? Symptom.STALLED : accusation(peers);
         if (shunned == null
                 && (symptom == Symptom.LATE || symptom == Symptom.SLOW_LOG)
-                && strain >= NEARLY_FULL
-                && (isGathered || othersLackRoom(peers))) {
+                && (isGathered ? strain >= FULL : strain >= NEARLY_FULL && othersLackRoom(peers))) {
             // Its leaders would overload the next node, with cold caches, and so on round the cell.
             symptom = null;
         }

@@ -25,11 +25,11 @@ class NodeHealthTest {
     }
 
     @Test
-    void aGatheredLeaderThatIsLateIsSickOnlyIfItHasRoom() {
+    void aGatheredLeaderThatIsLateIsSickUnlessItIsFull() {
         isGathered = true;
-        pass(100, Symptom.LATE, 0.8, 0.1f);
+        pass(100, Symptom.LATE, 0.95, 0.1f);
         assertThat(health.shunned()).isNull();
-        pass(1, Symptom.LATE, 0.4, 0.1f);
+        pass(1, Symptom.LATE, 0.8, 0.1f);
         assertThat(health.shunned()).isEqualTo(Symptom.LATE);
     }
 
