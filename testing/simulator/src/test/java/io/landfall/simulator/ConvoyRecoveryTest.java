@@ -8,6 +8,8 @@ import io.landfall.api.Collection;
 import io.landfall.api.Convoys;
 import io.landfall.api.GroupStatus;
 import io.landfall.api.Outcome;
+import io.landfall.checker.Conditions;
+import io.landfall.checker.History;
 import io.landfall.core.wire.Bytes;
 import io.landfall.storage.Store;
 import java.util.ArrayList;
@@ -27,10 +29,12 @@ class ConvoyRecoveryTest {
     private static final String SHARD = "ledger/0";
     private static final String SECRET = "a secret of customer 17";
 
+    private static final Plan PLAN = Plans.idle(
+                    1, IntStream.range(0, 24).mapToObj(i -> "c" + i).toList())
+            .withConvoys();
+
     @AutoClose
-    private final Scene scene = new Scene(
-            Plans.idle(1, IntStream.range(0, 24).mapToObj(i -> "c" + i).toList())
-                    .withConvoys());
+    private final Scene scene = new Scene(PLAN);
 
     private Host leader;
     private String a;
@@ -64,8 +68,8 @@ class ConvoyRecoveryTest {
         loseTheLeader();
 
         assertCounters(2, 2);
-        assertThat(scene.count("convoy_inherited")).isPositive();
         awaitNothingLeft();
+        assertThat(scene.count("convoy_inherited")).isPositive();
     }
 
     @Test
@@ -128,6 +132,36 @@ class ConvoyRecoveryTest {
 
         assertThat(scene.keys(a)).isEqualTo(scene.keys(b));
         awaitNothingLeft();
+    }
+
+    @Test
+    void aMemberThatMissedTheJoinDoesNotSpeakForItsGroup() {
+        scene.world.wires().mute(groupOfB, leader.site(), others().getFirst().site());
+        formTheNextConvoy();
+        scene.commit(addTo(a, b));
+        silenceB();
+        loseTheLeader();
+        scene.pass(20);
+        scene.world.wires().unmuteAll();
+
+        assertCounters(2, 2);
+        assertThat(scene.count("convoy_inherited")).isPositive();
+    }
+
+    @Test
+    void aRecordKeepsTheVotersInPlaceForAMinute() {
+        silenceB();
+        scene.pass(5);
+        Diary diary = new Diary(scene.world, History.builder(Conditions.ANY_FAULTS), null);
+        assertThat(new Operator(scene.world, PLAN, scene.cluster, new FaultBudget(scene.cluster), diary)
+                        .replace(others().getLast()))
+                .isTrue();
+        List<Integer> before = votersOf(a);
+
+        scene.pass(45);
+        assertThat(votersOf(a)).isEqualTo(before);
+        scene.pass(120);
+        assertThat(votersOf(a)).hasSize(5).isNotEqualTo(before);
     }
 
     @Test
@@ -240,6 +274,22 @@ class ConvoyRecoveryTest {
             }
         }
         return found;
+    }
+
+    /// Any such stall ends the present one.
+    private void formTheNextConvoy() {
+        scene.setFaults("stalls { step: INQUIRE }");
+        scene.pass(1);
+        scene.setFaults("");
+        scene.pass(3);
+    }
+
+    private List<Integer> votersOf(String group) {
+        return leader.status().getGroupsList().stream()
+                .filter(member -> member.getName().equals(group))
+                .findAny()
+                .orElseThrow()
+                .getVotersList();
     }
 
     private void stopTheConvoy(String id, String parts) {
