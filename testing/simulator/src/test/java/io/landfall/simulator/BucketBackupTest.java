@@ -314,8 +314,7 @@ class BucketBackupTest {
         BackupFolder folder = isInABucket ? bucket.folder() : new BackupFolder(temp.resolve("folder"));
         Runnable lose = () -> {
             String stale = "submit { id: 'retried' parts { collection: 'orders' checks { key: 'n' revision: 99 } } }";
-            assertThat(old.call(stale).getOutcome().getOutcome())
-                    .isEqualTo(Outcome.Kind.LOST);
+            assertThat(old.call(stale).getOutcome().getOutcome()).isEqualTo(Outcome.Kind.LOST);
             old.pass(3);
         };
         Runnable retry = () -> {
