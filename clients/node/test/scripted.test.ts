@@ -2,22 +2,21 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { promisify } from "node:util";
-import { fromBinary, fromJson, type JsonObject, toBinary } from "@bufbuild/protobuf";
+import { create, fromBinary, type JsonObject, toBinary } from "@bufbuild/protobuf";
 import { Server, ServerCredentials, type ServerDuplexStream, status } from "@grpc/grpc-js";
 import { AnswersSchema, type Call, CallsSchema, Outcome_Kind as Kind } from "../src/gen/landfall/v1/landfall_pb.js";
 import { Landfall, LandfallError, type Tx } from "../src/index.js";
 import { SESSION } from "../src/session.js";
+import { served } from "./walk.js";
 
 async function clientOf(t: TestContext, script: (request: Call["request"]) => JsonObject): Promise<Landfall> {
-  const answer = ({ tag, request }: Call) => ({
-    tag: String(tag),
-    ...(request.case ? script(request) : { failure: { code: status.INVALID_ARGUMENT }, route: {} }),
-  });
+  const answer = ({ request }: Call) =>
+    request.case ? script(request) : { failure: { code: status.INVALID_ARGUMENT }, route: {} };
   const session = (stream: ServerDuplexStream<Buffer, Uint8Array>) => {
     stream.on("end", () => stream.end());
-    stream.on("data", (bytes: Buffer) => {
-      const answers = fromBinary(CallsSchema, bytes).calls.map(answer);
-      stream.write(toBinary(AnswersSchema, fromJson(AnswersSchema, { answers })));
+    stream.on("data", async (bytes: Buffer) => {
+      const answers = await Promise.all(fromBinary(CallsSchema, bytes).calls.map((call) => served(call, answer)));
+      stream.write(toBinary(AnswersSchema, create(AnswersSchema, { answers })));
     });
   };
   const server = new Server();

@@ -1,10 +1,14 @@
 """Nodes and links for tests that need no cluster."""
 
+import atexit
 import contextlib
+import itertools
 import socket
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import grpc
 from google.protobuf import json_format
@@ -23,11 +27,37 @@ def sound(call):
     return COMMITTED if call.WhichOneof("request") else PONG
 
 
+class Walk:
+    """A real node's side of `transact`, in a process that all scripted nodes share. ScriptedWalk.java describes it."""
+
+    def __init__(self) -> None:
+        command, root = ["./landfall", "java", "clients/ScriptedWalk.java"], Path(__file__).parents[3]
+        self._process = subprocess.Popen(command, cwd=root, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        self._lock = threading.Lock()
+        self.numbers = itertools.count()
+        atexit.register(self._process.__exit__, None, None, None)
+        # No test's deadline is to be spent on its start.
+        self.tell(-1, pb.Call(transact={"run": {"name": "b"}, "call_id": 1, "ending": "MISREAD"}))
+
+    def tell(self, number: int, message: pb.Call | pb.Answer) -> pb.Call | pb.Answer:
+        with self._lock:
+            print(number, message.SerializeToString().hex(), file=self._process.stdin, flush=True)
+            kind, _, encoded = self._process.stdout.readline().partition(" ")
+        return {"step": pb.Call, "done": pb.Answer}[kind].FromString(bytes.fromhex(encoded))
+
+
+WALK = Walk()
+
+
 class ScriptedNode:
-    """Answers each call with the JSON that the script gives, or not at all for None. A status code ends the session."""
+    """Answers each call with the JSON that the script gives, or not at all for None. A status code ends the session.
+
+    Unless `walks` is turned off, the script is asked for the steps of a finish, and not for the finish itself.
+    """
 
     def __init__(self, test, script=sound):
         self.script = script
+        self.walks = True
         self.calls = []
         self.sessions = 0
         self.open_sessions = 0
@@ -46,6 +76,18 @@ class ScriptedNode:
     def requests(self, kind):
         return [getattr(call, kind) for call in self.calls if call.HasField(kind)]
 
+    def _serve(self, call: pb.Call) -> object:
+        if not self.walks or not (call.HasField("transact") or call.read.HasField("run")):
+            self.calls.append(call)
+            return self.script(call)
+        number = next(WALK.numbers)
+        step = WALK.tell(number, call)
+        while isinstance(step, pb.Call):
+            if not isinstance(answer := self._serve(step), dict):
+                return answer
+            step = WALK.tell(number, json_format.ParseDict(answer, pb.Answer()))
+        return json_format.MessageToDict(step)
+
     def _session(self, messages, context):
         self.sessions += 1
         self.open_sessions += 1
@@ -53,8 +95,7 @@ class ScriptedNode:
             for message in messages:
                 answers = pb.Answers()
                 for call in message.calls:
-                    self.calls.append(call)
-                    answer = self.script(call)
+                    answer = self._serve(call)
                     if isinstance(answer, grpc.StatusCode):
                         context.abort(answer, "refused")
                     if answer is not None:

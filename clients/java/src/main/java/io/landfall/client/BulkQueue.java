@@ -55,7 +55,9 @@ final class BulkQueue {
         long bytes =
                 2L * (call.getSubmit().getSerializedSize() + encoded.fields().size())
                         + (long) KEY_BYTES * encoded.keys();
-        for (Part part : call.getSubmit().getPartsList()) {
+        for (Part part : call.hasTransact()
+                ? call.getTransact().getReadsList()
+                : call.getSubmit().getPartsList()) {
             bytes += (long) KEY_BYTES * (part.getChecksCount() + part.getActionsCount());
         }
         return bytes;

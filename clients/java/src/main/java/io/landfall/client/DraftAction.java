@@ -142,6 +142,27 @@ sealed interface DraftAction {
             return min != Long.MIN_VALUE || max != Long.MAX_VALUE;
         }
 
+        /** This add's bounds move by the next one's delta, since they are about the sum before that. */
+        AddInt then(AddInt next) {
+            long least = min == Long.MIN_VALUE ? min : moved(min, next.delta, next.delta < 0);
+            long most = max == Long.MAX_VALUE ? max : moved(max, next.delta, next.delta > 0);
+            var both =
+                    new AddInt(Math.addExact(delta, next.delta), Math.max(least, next.min), Math.min(most, next.max));
+            if (both.min > both.max) {
+                throw new IllegalStateException("No value keeps both adds to this key within their bounds.");
+            }
+            return both;
+        }
+
+        /** A bound that moves outward past 64 bits bounds nothing. */
+        private static long moved(long bound, long delta, boolean outward) {
+            long sum = bound + delta;
+            if (outward && (delta < 0 ? sum > bound : sum < bound)) {
+                return delta < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
+            }
+            return Math.addExact(bound, delta);
+        }
+
         boolean allows(long sum) {
             return min <= sum && sum <= max;
         }

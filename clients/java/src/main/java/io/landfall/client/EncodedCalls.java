@@ -7,6 +7,7 @@ import io.grpc.KnownLength;
 import io.grpc.MethodDescriptor;
 import io.landfall.api.Call;
 import io.landfall.api.Calls;
+import io.landfall.api.Finish;
 import io.landfall.api.Transaction;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -63,20 +64,32 @@ final class EncodedCalls {
         length = CodedOutputStream.computeUInt32Size(Calls.LINGER_MICROS_FIELD_NUMBER, lingerMicros);
     }
 
-    /** A {@link Call} with nothing but that transaction, completed by those parts. */
-    static byte[] submit(Transaction header, EncodedParts parts) {
-        int size = header.getSerializedSize() + parts.fields().size();
-        byte[] call = new byte[CodedOutputStream.computeUInt32Size(Call.SUBMIT_FIELD_NUMBER, size) + size];
-        CodedOutputStream out = CodedOutputStream.newInstance(call);
+    /** A {@link Call} with a finish, whose transaction is completed by those parts. */
+    static byte[] finish(Call call, EncodedParts parts) {
+        Transaction terms = call.getTransact().getTransaction();
+        Finish bare = call.getTransact().toBuilder().clearTransaction().build();
+        int inner = terms.getSerializedSize() + parts.fields().size();
+        int outer = bare.getSerializedSize()
+                + CodedOutputStream.computeUInt32Size(Finish.TRANSACTION_FIELD_NUMBER, inner)
+                + inner;
+        byte[] encoded = new byte
+                [CodedOutputStream.computeBoolSize(Call.BEGUN_FIELD_NUMBER, call.getBegun())
+                        + CodedOutputStream.computeUInt32Size(Call.TRANSACT_FIELD_NUMBER, outer)
+                        + outer];
+        CodedOutputStream out = CodedOutputStream.newInstance(encoded);
         try {
-            out.writeTag(Call.SUBMIT_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
-            out.writeUInt32NoTag(size);
-            header.writeTo(out);
+            out.writeBool(Call.BEGUN_FIELD_NUMBER, call.getBegun());
+            out.writeTag(Call.TRANSACT_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+            out.writeUInt32NoTag(outer);
+            bare.writeTo(out);
+            out.writeTag(Finish.TRANSACTION_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+            out.writeUInt32NoTag(inner);
+            terms.writeTo(out);
             out.writeRawBytes(parts.fields());
         } catch (IOException impossible) {
             throw new UncheckedIOException(impossible);
         }
-        return call;
+        return encoded;
     }
 
     /** @param request a {@link Call} without its tag and deadline */

@@ -87,7 +87,7 @@ final class Exchange {
         return call;
     }
 
-    /** Those of a submit that its call lacks. */
+    /** Those of a finish that its call lacks. */
     EncodedParts parts() {
         return parts;
     }
@@ -120,7 +120,7 @@ final class Exchange {
     /** Not before it is first sent, so that a long queue of bulk calls is not held twice. */
     void encode() {
         if (request == null) {
-            request = parts.fields().isEmpty() ? call.toByteArray() : EncodedCalls.submit(call.getSubmit(), parts);
+            request = parts.fields().isEmpty() ? call.toByteArray() : EncodedCalls.finish(call, parts);
         }
     }
 
@@ -151,7 +151,7 @@ final class Exchange {
 
     /** It leaves the deadline alone, since a resent upload is behind later ones, whose answers earn it no time. */
     void restartTry(long now) {
-        if (tries > 1 || !call.hasSubmit() || request().length > SMALL_BYTES) {
+        if (tries > 1 || !(call.hasSubmit() || call.hasTransact()) || request().length > SMALL_BYTES) {
             tryDeadline = now + (until == Until.ARRIVED ? tryNanos : Math.min(nanosLeft(now), tryNanos));
         }
     }
@@ -192,10 +192,6 @@ final class Exchange {
     void onAnswer(Answer answer, Link from) {
         if (answer.hasRoute() && from.isFit()) {
             cluster.chooser().learn(call, answer.getRoute());
-        }
-        if (call.getRequestCase() == Call.RequestCase.REQUEST_NOT_SET
-                && answer.getFailure().getCode() == Status.Code.INVALID_ARGUMENT.value()) {
-            cluster.clock().hear(answer.getRoute().getWallMicros(), queuedNanos);
         }
         if (answer.hasFailure()) {
             onFailure(answer.getFailure(), from);

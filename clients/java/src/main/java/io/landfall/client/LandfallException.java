@@ -3,7 +3,6 @@ package io.landfall.client;
 import io.grpc.Status;
 import io.landfall.api.Failure;
 import io.landfall.api.LockedKey;
-import io.landfall.api.PartOutcome;
 import io.landfall.api.SaturatedKey;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -24,17 +23,6 @@ public final class LandfallException extends RuntimeException {
         super(failure.getMessage());
         this.code = Status.fromCodeValue(failure.getCode()).getCode();
         this.failure = failure;
-    }
-
-    static LandfallException saturated(PartOutcome part) {
-        return new LandfallException(Failure.newBuilder()
-                .setCode(Status.Code.RESOURCE_EXHAUSTED.value())
-                .setMessage("key '" + part.getKey() + "' of '" + part.getCollection()
-                        + "' is saturated: more transactions write it than it can serve in time")
-                .setSaturatedKey(SaturatedKey.newBuilder()
-                        .setCollection(part.getCollection())
-                        .setKey(part.getKey()))
-                .build());
     }
 
     /**
@@ -96,6 +84,16 @@ public final class LandfallException extends RuntimeException {
     /** Whether it comes of silence or of general overload, and so says only that the call should be made again. */
     boolean isPassing() {
         return isUnanswered() || (code == Status.Code.RESOURCE_EXHAUSTED && !failure.hasSaturatedKey());
+    }
+
+    /** A node takes a call of a kind that it does not know for an empty one. */
+    boolean isOfUnknownCall() {
+        return code == Status.Code.INVALID_ARGUMENT && failure.getMessage().startsWith("the call is empty");
+    }
+
+    /** Whether a finish was refused before anybody looked at its name. */
+    boolean isUnread() {
+        return code == Status.Code.INVALID_ARGUMENT && !failure.getEndsCall();
     }
 
     /** What a future really failed with. */

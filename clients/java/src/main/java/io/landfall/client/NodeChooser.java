@@ -98,6 +98,9 @@ final class NodeChooser {
         if (call.hasChanges() && !call.getChanges().getLocal()) {
             return call.getChanges().getCollection();
         }
+        if (call.hasTransact()) {
+            return shardOf(call.getTransact().getRun().getName(), ledgerShards);
+        }
         if (call.hasDecline()) {
             return shardOf(call.getDecline().getName(), ledgerShards);
         }

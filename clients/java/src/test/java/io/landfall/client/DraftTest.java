@@ -2,9 +2,12 @@ package io.landfall.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.landfall.api.Action;
+import io.landfall.api.Add;
 import io.landfall.api.Call;
 import io.landfall.api.Part;
 import io.landfall.api.Transaction;
@@ -29,13 +32,36 @@ class DraftTest {
                 addEveryKind(draft, expected.addPartsBuilder().setCollection(collection), size);
             }
 
-            byte[] sent =
-                    EncodedCalls.submit(Transaction.newBuilder().setId("b").build(), draft.encode());
+            Call.Builder call = Call.newBuilder().setBegun(size % 2 == 0);
+            call.getTransactBuilder().setCallId(7).getTransactionBuilder().setId("b");
 
-            assertThat(Call.parseFrom(sent))
-                    .isEqualTo(Call.newBuilder().setSubmit(expected).build());
+            byte[] sent = EncodedCalls.finish(call.build(), draft.encode());
+
+            call.getTransactBuilder().setTransaction(expected);
+            assertThat(Call.parseFrom(sent)).isEqualTo(call.build());
             assertThat(draft.build("b")).isEqualTo(expected.build());
         }
+    }
+
+    @Test
+    void addsToOneKeyBecomeOneThatIsValidOnlyIfEachWouldBeInItsTurn() {
+        Draft draft = new Draft()
+                .add("c", "k", -5, 0)
+                .add("c", "k", 3, Long.MIN_VALUE, 10)
+                .add("c", "k", 1);
+        assertThat(draft.build("b").getParts(0).getActionsList())
+                .map(Action::getAdd)
+                .containsExactly(Add.newBuilder()
+                        .setKey("k")
+                        .setDelta(-1)
+                        .setMin(4)
+                        .setMax(11)
+                        .build());
+        assertThatThrownBy(() -> draft.add("c", "k", 0, 12)).hasMessageContaining("both adds");
+        assertThatThrownBy(() -> draft.add("c", "k", Long.MIN_VALUE)).isInstanceOf(ArithmeticException.class);
+        assertThatThrownBy(() -> draft.put("c", "p", 1).add("c", "p", 1)).hasMessageContaining("already writes");
+        assertThat(draft.build("b").getParts(0).getActions(0).getAdd().getDelta())
+                .isEqualTo(-1);
     }
 
     private void addEveryKind(Draft draft, Part.Builder part, int size) {

@@ -11,12 +11,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Status.Code;
+import io.landfall.api.Again;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.Check;
 import io.landfall.api.ClusterNodes;
 import io.landfall.api.Entry;
+import io.landfall.api.Failure;
 import io.landfall.api.Fate.State;
+import io.landfall.api.Finish;
+import io.landfall.api.Part;
 import io.landfall.api.PartOutcome;
 import io.landfall.api.ReadResponse;
 import io.landfall.api.Reason;
@@ -315,13 +319,16 @@ class LandfallTest {
     @Test
     void aRetryableLossLeadsToANewAttemptOfTheSameAge() {
         answer(loss("b", Reason.STALE, true), loss("b~2", Reason.BUSY, true), outcome("b~3", COMMITTED));
+        long before = System.currentTimeMillis() * 1_000;
         assertThat(connect().transact("b", LandfallTest::increment).id()).isEqualTo("b~3");
         assertThat(submitted()).containsExactly("b", "b~2", "b~3");
-        assertThat(calls())
+        assertThat(calls().get(0).getRead().getTurn().getSinceMicros())
+                .isBetween(before - 1_000, System.currentTimeMillis() * 1_000);
+        assertThat(calls().subList(1, calls().size()))
                 .map(call -> call.hasRead()
                         ? call.getRead().getTurn().getSinceMicros()
                         : call.getSubmit().getSinceMicros())
-                .hasSize(6)
+                .hasSize(5)
                 .doesNotContain(0L)
                 .containsOnly(calls().get(1).getSubmit().getSinceMicros());
         assertThat(calls().get(1).getSubmit().getParts(0).getChecksList())
@@ -349,16 +356,56 @@ class LandfallTest {
     }
 
     @Test
-    void aNodeThatDidNotKnowTheTimeIsAskedAgainByTheNextCall() {
+    void aSlowFunctionIsAsOldAsItsCall() {
         node(call -> outcome("b", COMMITTED));
-        Landfall landfall = connect();
-        landfall.transact("a", tx -> tx.add("c", "k", 1));
-        assertThat(calls()).noneMatch(call -> call.getSubmit().getDatedByPing());
         long now = (System.currentTimeMillis() + 3_600_000) * 1_000;
         nodes.get(0).wallMicros = now;
-        landfall.transact("b", tx -> tx.add("c", "k", 1));
-        assertThat(calls().get(calls().size() - 1).getSubmit().getSinceMicros())
-                .isBetween(now - 60_000_000, now + 60_000_000);
+        connect().transact("b", tx -> {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+            tx.add("c", "k", 1);
+        });
+        assertThat(calls().get(0).getSubmit().getSinceMicros()).isBetween(now - 60_000_000, now - 50_000);
+    }
+
+    @Test
+    void aNodeThatIsTooOldIsAClearError() {
+        node(call -> Answer.newBuilder()
+                .setFailure(Failure.newBuilder()
+                        .setCode(Code.INVALID_ARGUMENT.value())
+                        .setMessage(
+                                call.hasRead()
+                                        ? "this node does not know field 15 of ReadRequest"
+                                        : "the call is empty, or of a kind that this node does not know")));
+        nodes.get(0).walks = false;
+        assertThatThrownBy(() -> connect().transact("b", LandfallTest::increment))
+                .hasMessageContaining("Upgrade the nodes first");
+    }
+
+    @Test
+    void theNextRunTakesTheReadsThatCameWithAgainAndChecksOnlyThoseThatItUses() {
+        Again.Builder again = Again.newBuilder().setAttempt(1);
+        var fresh = again.addReadsBuilder().setCollection("c").getResponseBuilder();
+        fresh.addEntriesBuilder().setKey("unused").setRevision(3);
+        fresh.addEntriesBuilder().setKey("k").setRevision(9).setInt(90);
+        node(call -> call.hasRead()
+                ? read(call)
+                : calls().size() == 2 ? Answer.newBuilder().setAgain(again) : outcome("b", COMMITTED));
+        nodes.get(0).walks = false;
+        connect().transact("b", LandfallTest::increment);
+        assertThat(calls()).hasSize(3);
+        Part part = calls().get(2).getTransact().getTransaction().getParts(0);
+        assertThat(part.getChecksList())
+                .containsExactly(Check.newBuilder().setKey("k").setRevision(9).build());
+        assertThat(part.getActions(0).getPut().getInt()).isEqualTo(91);
+    }
+
+    @Test
+    void aFinishThatIsRefusedUnreadIsStillToldWhatAnEarlierCallLanded() {
+        node(call -> call.getTransact().getEnding() == Finish.Ending.RETURNED
+                ? failure(Code.INVALID_ARGUMENT)
+                : outcome("b", COMMITTED));
+        nodes.get(0).walks = false;
+        assertThat(connect().transact("b", tx -> tx.add("c", "k", 1))).isInstanceOf(Outcome.Committed.class);
     }
 
     @Test
@@ -705,11 +752,6 @@ class LandfallTest {
                 .map(change -> change.getRevision())
                 .containsExactly(1L, 2L, 3L);
         assertThat(open).isNotDone();
-    }
-
-    @Test
-    void theIdThatChecksReadsHasNoControlCharacterOfAnOldName() {
-        assertThat(Ledger.idUnder("a\u007fb\u0085~repair")).startsWith("a_b_/check-");
     }
 
     private static void increment(Tx tx) {

@@ -124,9 +124,6 @@ class RetryCasesTest {
     }
 
     private static Answer.Builder answer(Case each, Call call, List<String> calls) {
-        if (call.getRead().getTurn().getRelease()) {
-            return failure(Code.NOT_FOUND);
-        }
         if (call.getRead().getCollection().equals("silent")) {
             return failure(Code.UNAVAILABLE);
         }

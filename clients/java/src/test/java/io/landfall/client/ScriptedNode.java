@@ -17,17 +17,26 @@ import io.landfall.api.ClusterHeader;
 import io.landfall.api.Failure;
 import io.landfall.api.LandfallGrpc;
 import io.landfall.api.Route;
+import io.landfall.transact.Clocks;
+import io.landfall.transact.FinishedRun;
+import io.landfall.transact.TurnPolicy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 
-/** Answers as a test says, to reach what a real cluster does only by chance. Real ones are in system-tests. */
+/**
+ * Answers as a test says, to reach what a real cluster does only by chance. Real ones are in system-tests. It serves
+ * {@code Transact} with a real node's code, so a script sees the steps that this makes.
+ */
 final class ScriptedNode extends LandfallGrpc.LandfallImplBase implements AutoCloseable {
     private static final Metadata.Key<String> CLUSTER =
             Metadata.Key.of(ClusterHeader.NAME, Metadata.ASCII_STRING_MARSHALLER);
@@ -35,8 +44,14 @@ final class ScriptedNode extends LandfallGrpc.LandfallImplBase implements AutoCl
     /** The cluster that each session asked for, or an empty string. */
     final List<String> meantFor = new CopyOnWriteArrayList<>();
 
-    /** Without pings. */
+    /** What the script was asked. */
     final List<Call> calls = new CopyOnWriteArrayList<>();
+
+    /** What the client sent, without pings. */
+    final List<Call> requests = new CopyOnWriteArrayList<>();
+
+    /** Otherwise the script is asked to answer each finish. */
+    volatile boolean walks = true;
 
     volatile boolean silent;
 
@@ -56,6 +71,18 @@ final class ScriptedNode extends LandfallGrpc.LandfallImplBase implements AutoCl
 
     /** As the latest message asked. */
     volatile int lingerMicros;
+
+    private final Clocks clocks = new Clocks() {
+        @Override
+        public long nanoTime() {
+            return System.nanoTime();
+        }
+
+        @Override
+        public long nowMicros() {
+            return wallMicros != 0 ? wallMicros : System.currentTimeMillis() * 1_000;
+        }
+    };
 
     private final Function<Call, Answer.Builder> script;
     private final Server server;
@@ -92,6 +119,39 @@ final class ScriptedNode extends LandfallGrpc.LandfallImplBase implements AutoCl
         return Answer.newBuilder().setFailure(Failure.newBuilder().setCode(code.value()));
     }
 
+    private Answer.Builder serve(Call call) {
+        requests.add(call);
+        if (call.getRead().hasRun()) {
+            return step(call.toBuilder()
+                    .setRead(TurnPolicy.plain(call.getRead(), clocks.nowMicros()))
+                    .build());
+        }
+        if (!call.hasTransact() || !walks) {
+            return step(call);
+        }
+        List<Answer> answer = new ArrayList<>();
+        Queue<Runnable> steps = new ArrayDeque<>();
+        new FinishedRun(
+                        call.getTransact(),
+                        (step, answered) ->
+                                steps.add(() -> answered.accept(step(step).build())),
+                        clocks,
+                        clocks.nanoTime(),
+                        call.getDeadlineMillis(),
+                        answer::add)
+                .start(call.getBegun());
+        while (!steps.isEmpty()) {
+            steps.remove().run();
+        }
+        return answer.get(0).toBuilder();
+    }
+
+    private Answer.Builder step(Call call) {
+        calls.add(call);
+        // Nothing goes by the answer to a release, which names no key.
+        return call.getRead().getTurn().getRelease() ? Answer.newBuilder() : script.apply(call);
+    }
+
     @Override
     public StreamObserver<Calls> session(StreamObserver<Answers> answers) {
         return new StreamObserver<>() {
@@ -107,15 +167,12 @@ final class ScriptedNode extends LandfallGrpc.LandfallImplBase implements AutoCl
                 lingerMicros = message.getLingerMicros();
                 for (Call call : message.getCallsList()) {
                     boolean isPing = call.getRequestCase() == Call.RequestCase.REQUEST_NOT_SET;
-                    if (!isPing) {
-                        calls.add(call);
-                    }
                     Answer.Builder answer = isPing
                             ? failure(Status.Code.INVALID_ARGUMENT)
                                     .setRoute(route.toBuilder()
                                             .setWallMicros(wallMicros)
                                             .setUnfit(cutOff))
-                            : script.apply(call);
+                            : serve(call);
                     if (!silent && (isPing || !cutOff)) {
                         answers.onNext(Answers.newBuilder()
                                 .addAnswers(answer.setTag(call.getTag()))

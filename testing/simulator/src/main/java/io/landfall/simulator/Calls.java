@@ -3,10 +3,18 @@ package io.landfall.simulator;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.ChangesRequest;
+import io.landfall.api.Check;
 import io.landfall.checker.Operation;
+import io.landfall.server.CallRunner;
+import io.landfall.server.NodeService;
+import io.landfall.server.budget.Requester;
+import io.landfall.server.calls.ClientCall;
 import io.landfall.simulator.world.SimulatedProcess;
 import io.landfall.simulator.world.World;
+import io.landfall.transact.TurnPolicy;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +45,20 @@ final class Calls {
         send(world.pick(running.isEmpty() ? cluster.members() : running), call, done);
     }
 
+    /// For a copy of a finish whose answer nobody goes by. Only its steps are recorded.
+    void sendStray(Call.Builder finish) {
+        List<Host> running = cluster.answering();
+        exchange(world.pick(running.isEmpty() ? cluster.members() : running), finish, _ -> {});
+    }
+
     void send(Host host, Call.Builder call, Consumer<Operation> done) {
+        exchange(host, call, operation -> {
+            diary.add(operation);
+            done.accept(operation);
+        });
+    }
+
+    private void exchange(Host host, Call.Builder call, Consumer<Operation> done) {
         if (call.getDeadlineMillis() == 0) {
             call.setDeadlineMillis(world.pick(List.of(100, 500, 2000, 4000)));
         }
@@ -75,6 +96,19 @@ final class Calls {
                 .build();
     }
 
+    /// The checker judges a function's read as the plain one that it stands for, and a check by its revision alone.
+    private static Call plain(Call call) {
+        Call.Builder plain = call.toBuilder();
+        if (call.getRead().hasRun()) {
+            plain.setRead(TurnPolicy.plain(call.getRead(), 1));
+        } else if (call.hasSubmit()) {
+            plain.getSubmitBuilder()
+                    .getPartsBuilderList()
+                    .forEach(part -> part.getChecksBuilderList().forEach(Check.Builder::clearInserts));
+        }
+        return plain.build();
+    }
+
     boolean allEnded() {
         return open == 0;
     }
@@ -88,6 +122,7 @@ final class Calls {
         private final Call call;
         private final Consumer<Operation> done;
         private final long startNanos = world.nowNanos();
+        private final List<Call> openSteps = new ArrayList<>(0);
         private int answers;
         private boolean ended;
 
@@ -104,8 +139,40 @@ final class Calls {
             }
             SimulatedProcess process = host.machine.process();
             var nodeService = host.nodeService();
-            process.after(latencyNanos(), () -> nodeService.call(List.of(call), this::answered));
+            process.after(latencyNanos(), () -> {
+                if (call.hasTransact()) {
+                    finish(nodeService);
+                } else {
+                    nodeService.call(List.of(call), this::answered);
+                }
+            });
             watch(process);
+        }
+
+        /// It arrives encoded, as in a session. Each of its steps is recorded as a call of its own.
+        private void finish(NodeService node) {
+            CallRunner front = node.runnerFor(Requester.NODE);
+            CallRunner recording = (steps, answers) -> steps.forEach(step -> {
+                Call made = plain(step.message());
+                openSteps.add(made);
+                front.run(List.of(step), answer -> {
+                    if (openSteps.remove(made)) {
+                        diary.add(new Operation(host.id(), startNanos, world.nowNanos(), made, answer.message()));
+                    }
+                    answers.accept(answer);
+                });
+                if (ended) {
+                    recordOpenSteps();
+                }
+            });
+            byte[] encoded = call.toByteArray();
+            node.withTransact(recording)
+                    .run(List.of(ClientCall.decode(encoded, 0, encoded.length)), answer -> answered(answer.message()));
+        }
+
+        private void recordOpenSteps() {
+            openSteps.forEach(step -> diary.add(new Operation(host.id(), startNanos, world.nowNanos(), step, null)));
+            openSteps.clear();
         }
 
         private void answered(Answer answer) {
@@ -139,9 +206,12 @@ final class Calls {
             if (!ended) {
                 ended = true;
                 open--;
-                Operation operation = new Operation(host.id(), startNanos, world.nowNanos(), call, answer);
-                diary.add(operation);
-                done.accept(operation);
+                recordOpenSteps();
+                if (call.hasTransact() && answer != null) {
+                    diary.count("finish_" + answer.getResponseCase().name().toLowerCase(Locale.ROOT));
+                }
+                Call recorded = call.getRead().hasRun() ? plain(call) : call;
+                done.accept(new Operation(host.id(), startNanos, world.nowNanos(), recorded, answer));
             }
         }
     }

@@ -38,6 +38,7 @@ final class SimulatedWorkload {
     private Runnable whenResumed = () -> {};
     private boolean stopped;
     private double atomicShare;
+    private boolean transacts;
 
     SimulatedWorkload(World world, Plan plan, Calls calls) {
         this.world = world;
@@ -124,10 +125,33 @@ final class SimulatedWorkload {
         if (collections.size() > 1 && world.chance(0.3)) {
             pile();
         }
+        if (transacts && !collections.isEmpty()) {
+            transact(nextName());
+            transact(nextName());
+        }
+    }
+
+    /// From now on, each burst also has calls of `transact`, and so have some repairs.
+    void mixInFunctions() {
+        transacts = true;
+    }
+
+    /// The request may be delivered twice.
+    private void transact(String name) {
+        FunctionCall.Function function = FunctionCall.draw(world, plan, this, name);
+        for (int delivery = world.chance(0.3) ? 2 : 1; delivery > 0; delivery--) {
+            world.after(
+                    world.random().nextLong(world.pick(List.of(10_000_000L, 200_000_000L))),
+                    () -> new FunctionCall(world, calls, this, name, function).begin());
+        }
     }
 
     /// A repair is booked like any other name, and may be partial in its turn.
     void repair(String name) {
+        if (transacts && world.chance(0.3)) {
+            transact(name);
+            return;
+        }
         int earlier = repairs.merge(name, 1, Integer::sum) - 1;
         new Booking(world, plan, calls, this, name, () -> {}).after(earlier).attempt();
     }

@@ -35,7 +35,8 @@ class ArchitectureTest {
             entry("storage", List.of()),
             entry("replication", List.of("raft")),
             entry("security", List.of()),
-            entry("server", List.of("api", "core", "replication", "security", "storage")),
+            entry("transact", List.of("api")),
+            entry("server", List.of("api", "core", "replication", "security", "storage", "transact")),
             entry("client", List.of("api")),
             entry("junit", List.of("api", "client")),
             entry("local", List.of("api", "client")),
@@ -44,7 +45,7 @@ class ArchitectureTest {
             entry("ycsb", List.of("api", "client")),
             entry("checker", List.of("api")),
             entry("torture", List.of("api", "bench", "checker", "client", "local")),
-            entry("simulator", List.of("api", "checker", "core", "replication", "server", "storage")),
+            entry("simulator", List.of("api", "checker", "core", "replication", "server", "storage", "transact")),
             entry(
                     "cli",
                     List.of(

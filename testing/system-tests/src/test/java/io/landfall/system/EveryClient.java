@@ -21,6 +21,9 @@ final class EveryClient implements BeforeAllCallback, AfterAllCallback {
 
     private final Map<String, ClientDriver> drivers = new LinkedHashMap<>();
 
+    /// Those, and the manual's `transact` over plain HTTP, whose driver has no other call and only the plainest steps.
+    private final Map<String, ClientDriver> transactors = new LinkedHashMap<>();
+
     @Override
     public void beforeAll(ExtensionContext context) {
         drivers.put("java", new JavaDriver());
@@ -33,6 +36,11 @@ final class EveryClient implements BeforeAllCallback, AfterAllCallback {
             drivers.put("python", new ProcessDriver(PYTHON_CLIENT, PYTHON, PYTHON_DRIVER));
             drivers.put("asyncio", new ProcessDriver(PYTHON_CLIENT, PYTHON, PYTHON_DRIVER, "asyncio"));
         });
+        transactors.putAll(drivers);
+        unlessMissing(() -> {
+            ClientTools.requirePython("http.client");
+            transactors.put("http", new ProcessDriver(Map.of(), PYTHON, "clients/http_driver.py"));
+        });
     }
 
     private static void unlessMissing(Runnable start) {
@@ -44,7 +52,15 @@ final class EveryClient implements BeforeAllCallback, AfterAllCallback {
     }
 
     List<DrivenClient> of(ClientDriver.Settings settings) {
-        return drivers.entrySet().stream()
+        return driven(drivers, settings);
+    }
+
+    List<DrivenClient> withPlainHttp(ClientDriver.Settings settings) {
+        return driven(transactors, settings);
+    }
+
+    private static List<DrivenClient> driven(Map<String, ClientDriver> some, ClientDriver.Settings settings) {
+        return some.entrySet().stream()
                 .map(each -> new DrivenClient(each.getKey(), each.getValue(), settings))
                 .toList();
     }
@@ -65,6 +81,6 @@ final class EveryClient implements BeforeAllCallback, AfterAllCallback {
 
     @Override
     public void afterAll(ExtensionContext context) {
-        drivers.values().forEach(ClientDriver::close);
+        transactors.values().forEach(ClientDriver::close);
     }
 }

@@ -9,7 +9,6 @@ import com.google.protobuf.Message;
 import com.google.protobuf.WireFormat;
 import io.landfall.api.Answer;
 import io.landfall.api.BackupResponse;
-import io.landfall.api.Call;
 import io.landfall.api.Change;
 import io.landfall.api.ChangesResponse;
 import io.landfall.api.ClusterChangesResponse;
@@ -91,8 +90,12 @@ final class DecodedSizes {
     }
 
     static long ofShortCall(ClientCall call, int length) {
-        return CALL_BYTES
-                + (long) length * (call.kind() == Call.RequestCase.READ ? HEAP_PER_READ_BYTE : HEAP_PER_SUBMIT_BYTE);
+        int heapPerByte = switch (call.kind()) {
+            case READ -> HEAP_PER_READ_BYTE;
+            case TRANSACT -> HEAP_PER_SUBMIT_BYTE + 1; // It is also kept without its header.
+            default -> HEAP_PER_SUBMIT_BYTE;
+        };
+        return CALL_BYTES + (long) length * heapPerByte;
     }
 
     /// Counts the brackets and commas outside strings, which is at least the number of values.

@@ -88,7 +88,7 @@ final class Failures {
         return inPlaceOfAnswer(
                 switch (answer.kind()) {
                     case READ, SCAN, CHANGES, PARTIALS, PARTIAL_FEED, SNAPSHOT, CUT, CLUSTER_CHANGES -> true;
-                    case FAILURE, COLLECTION, COLLECTIONS, ERASE, OUTCOME, RESPONSE_NOT_SET -> false;
+                    case FAILURE, COLLECTION, COLLECTIONS, ERASE, OUTCOME, AGAIN, RETHROW, RESPONSE_NOT_SET -> false;
                 });
     }
 

@@ -239,12 +239,12 @@ final class GrpcApi {
             ServiceRequestContext context = ServiceRequestContext.current();
             OpenExchange exchange = OpenExchange.of(context);
             Caller caller = authenticator.identify(context.request().headers());
-            CallRunner front = backend.nodeService().runnerFor(exchange.requester);
+            CallRunner front = caller.runnerAt(backend.nodeService(), exchange.requester);
             ServerSession session = new ServerSession(
                     stream,
                     (calls, answers) -> {
                         caller.requireCurrent();
-                        caller.run(front, calls, answers);
+                        front.run(calls, answers);
                     },
                     exchange,
                     admission,

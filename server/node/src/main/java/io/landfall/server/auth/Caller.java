@@ -4,6 +4,8 @@ import com.google.protobuf.Message;
 import io.grpc.Status;
 import io.landfall.security.Grant;
 import io.landfall.server.CallRunner;
+import io.landfall.server.NodeService;
+import io.landfall.server.budget.Requester;
 import io.landfall.server.calls.ClientAnswer;
 import io.landfall.server.calls.ClientCall;
 import io.landfall.server.common.ApiException;
@@ -63,4 +65,10 @@ public interface Caller {
 
     /// As [CallRunner#run], but refuses what this caller may not do, and leaves out what it may not see.
     void run(CallRunner front, List<ClientCall> calls, Consumer<ClientAnswer> answers);
+
+    /// The node as this caller may use it. Each step of a `Transact` passes through [#run], as a call of its own.
+    default CallRunner runnerAt(NodeService node, Requester requester) {
+        CallRunner front = node.runnerFor(requester);
+        return node.withTransact((calls, answers) -> run(front, calls, answers));
+    }
 }

@@ -23,6 +23,9 @@ public final class ClientApiFuzzTest {
             {"read": {"collection": "a", "keys": ["k"], "turn": {"name": "t", "sinceMicros": "1", "release": true}}}""", """
             {"scan": {"collection": "a", "prefix": "p", "start": "s", "end": "z", "limit": 5, "pageToken": "eA"}}""", """
             {"changes": {"collection": "a", "after": "7", "local": true}}""", """
+            {"transact": {"run": {"name": "t", "elapsedMicros": "9"}, "callId": 7, "transaction": {"parts": [
+              {"collection": "a", "checks": [{"key": "k", "inserts": true}]}]}}}""", """
+            {"read": {"collection": "a", "keys": ["k"], "run": {"name": "t", "leftMillis": 5}}}""", """
             {"lookup": {"id": "t", "wait": "1s"}}""", """
             {"resolve": {"id": "t~3"}}""", """
             {"acknowledge": {"id": "t~repair~2", "note": "n"}}""", """

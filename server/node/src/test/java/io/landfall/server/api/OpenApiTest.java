@@ -32,6 +32,8 @@ import org.junit.jupiter.api.Test;
 class OpenApiTest {
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final int LARGEST_ONEOF = 4;
+    private static final String FINISH_OF_ONE_STEP =
+            "{\"run\": {\"name\": \"x\"}, \"callId\": 1, \"ending\": \"FAILED\"}";
 
     @AutoClose
     private final ScriptedNode node = new ScriptedNode();
@@ -104,8 +106,9 @@ class OpenApiTest {
                         .collect(joining("&"));
                 String url = path.getKey().replaceAll("\\{\\w+}", "x") + "?" + query;
                 node.calls.clear();
+                String body = url.equals("/v1/transact?") ? FINISH_OF_ONE_STEP : "";
 
-                var response = send(verb.getKey().toUpperCase(Locale.ROOT), url, "");
+                var response = send(verb.getKey().toUpperCase(Locale.ROOT), url, body);
 
                 assertThat(response.body()).as(url).doesNotContain("no such route", "has no field", " must be ");
                 if (operation.at("/tags/0").asText().equals("Landfall")) {

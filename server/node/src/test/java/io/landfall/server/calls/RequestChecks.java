@@ -1,10 +1,13 @@
 package io.landfall.server.calls;
 
 import io.landfall.api.Call;
+import io.landfall.api.Transaction;
 import io.landfall.core.directory.Catalog;
 import io.landfall.core.model.Part;
 import io.landfall.server.common.ApiException;
 import io.landfall.server.common.NodeSettings;
+import io.landfall.transact.BadRun;
+import io.landfall.transact.FinishedRun;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -27,7 +30,7 @@ public final class RequestChecks {
         try {
             var _ = check(call);
             return true;
-        } catch (ApiException | NameRules.UnknownCollection _) {
+        } catch (ApiException | BadRun | NameRules.UnknownCollection _) {
             return false;
         }
     }
@@ -40,6 +43,7 @@ public final class RequestChecks {
                         .map(Part::decode)
                         .toList();
             case READ -> REQUESTS.read(ClientCall.of(call).read(), call.getDeadlineMillis());
+            case TRANSACT -> checkFinish(call.toByteArray());
             case SCAN -> RequestMapper.scan(call.getScan());
             case CHANGES -> RequestMapper.changes(call.getChanges());
             case CREATE_COLLECTION ->
@@ -57,5 +61,13 @@ public final class RequestChecks {
                 ClusterCursor.parse(call.getClusterChanges().getCursor(), 0, 3).toString();
             case SNAPSHOT, CUT, DROP_COLLECTION, ERASE, LIST_COLLECTIONS, REQUEST_NOT_SET -> call;
         };
+    }
+
+    private static Object checkFinish(byte[] encoded) {
+        ClientCall call = ClientCall.decode(encoded, 0, encoded.length);
+        Transaction header = FinishedRun.headerOf(call.message().getTransact(), 1);
+        return header != null && call.usualFinish() instanceof GivenFinish usual
+                ? check(call.submitting(usual.with(header)).message())
+                : call;
     }
 }

@@ -50,6 +50,10 @@ class UnknownFieldsTest {
         ClientCall call = ClientCall.decode(encoded, 0, encoded.length);
         call.refuseUnknownFields();
         var _ = call.isNewWork();
+        if (call.usualFinish() instanceof GivenFinish usual) {
+            var _ = call.submitting(usual.with(Transaction.getDefaultInstance()))
+                    .transaction();
+        }
     }
 
     private static List<Message> withOneUnknownField(Message empty) {

@@ -24,7 +24,8 @@ final class ExpiryIsFinal extends Promise {
         for (Operation operation : facts.operations()) {
             boolean refused = operation.failedWith(Status.Code.OUT_OF_RANGE);
             findings.require(!refused || facts.conditions().retention(), "%s met a retention nobody set", operation);
-            if (!refused || operation.readsACut()) {
+            // The step of a finish that was refused is judged as a call of its own.
+            if (!refused || operation.readsACut() || operation.call().hasTransact()) {
                 continue;
             }
             Dossier dossier = facts.dossier(operation.id());

@@ -23,6 +23,7 @@ public abstract class Promise {
                 new ReuseIsAnError(),
                 new FatesAreTrue(),
                 new DeclinesHold(),
+                new FunctionsEnd(),
                 new ReplaysAreMarked(),
                 new ChecksHeld(),
                 new RefusalsWereTrue(),

@@ -1,0 +1,81 @@
+"""The conformance driver for plain HTTP. It runs the `transact` that docs/transact.md prints, and makes no other call."""
+
+import json
+import re
+import sys
+import threading
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+PAGE = (Path(__file__).parents[1] / "docs" / "transact.md").read_text("utf-8")
+SOURCE = re.findall("```python\n(.*?)```", PAGE, re.DOTALL)[0]
+assert len(SOURCE.splitlines()) < 60
+MANUAL: dict[str, Any] = {}
+exec(SOURCE, MANUAL)
+
+CODES = {3: "INVALID_ARGUMENT", 5: "NOT_FOUND", 6: "ALREADY_EXISTS"}
+PRINTING = threading.Lock()
+
+Read = Callable[[str, str], dict[str, Any]]
+Actions = dict[str, list[dict[str, Any]]]
+
+
+class RaisedError(Exception):
+    pass
+
+
+def run_steps(steps: list[str], read: Read) -> Actions:
+    actions: Actions = {}
+    for step in steps:
+        match step.split(" "):
+            case ["put" | "insert" as verb, collection, key, value]:
+                if verb == "insert" and int(read(collection, key).get("revision", 0)):
+                    raise MANUAL["GiveUp"](f"{key} exists")
+                kind, text = value.split(":", 1)
+                action = {"put": {"key": key, kind: text}}
+            case ["add", collection, key, delta, least]:
+                action = {"add": {"key": key, "delta": delta, "min": least}}
+            case ["take", collection, key, wanted]:
+                left = int(read(collection, key).get("int", 0)) - int(wanted)
+                if left < 0:
+                    raise MANUAL["GiveUp"]("sold out")
+                action = {"put": {"key": key, "int": left}}
+            case _:
+                raise RaisedError
+        actions.setdefault(collection, []).append(action)
+    return actions
+
+
+def transact(client: dict[str, Any], name: str, fingerprint: str, *steps: str) -> dict[str, Any]:
+    nodes, seconds = client["nodes"].split(","), client["deadlineMillis"] / 1000
+    try:
+        outcome = MANUAL["transact"](nodes, name, lambda read: run_steps(list(steps), read), fingerprint, seconds)
+    except TimeoutError:
+        outcome = {"outcome": "PENDING", "id": name}
+    return {
+        "kind": outcome["outcome"],
+        "id": outcome["id"],
+        "reason": outcome.get("reason", "") if outcome["outcome"] == "LOST" else "",
+        "replay": outcome.get("replay", False),
+        "message": outcome.get("declined", {}).get("note") or outcome.get("message", ""),
+    }
+
+
+def serve(request: dict[str, Any]) -> None:
+    answer: dict[str, Any]
+    try:
+        assert request["call"] == "transact"
+        answer = {"result": transact(request["client"], *request["args"])}
+    except MANUAL["Refused"] as refusal:
+        answer = {"error": f"{CODES.get(refusal.args[0]['code'])}: {refusal.args[0]['message']}"}
+    except RaisedError:
+        answer = {"error": "RAISED"}
+    except Exception as error:
+        answer = {"error": repr(error)}
+    with PRINTING:
+        print(json.dumps({"tag": request["tag"], **answer}), flush=True)
+
+
+for line in sys.stdin.buffer:
+    threading.Thread(target=serve, args=(json.loads(line),), daemon=True).start()

@@ -1,0 +1,105 @@
+package io.landfall.server.calls;
+
+import static java.util.Objects.requireNonNull;
+
+import io.landfall.api.Answer;
+import io.landfall.api.Call.RequestCase;
+import io.landfall.api.Transaction;
+import io.landfall.server.common.ApiException;
+import io.landfall.server.common.RequestLimits;
+import io.landfall.transact.BadRun;
+import io.landfall.transact.Clocks;
+import io.landfall.transact.FinishedRun;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/// Turns one client's calls of `Transact` into ordinary ones, and passes all others on.
+///
+/// It stands between the client and its permissions, so each step is allowed, admitted and cut down just as if
+/// the client had sent it. The usual run is submitted together with its neighbours, and its commit goes back as
+/// it is.
+public final class TransactCalls {
+    private final BiConsumer<List<ClientCall>, Consumer<ClientAnswer>> inner;
+    private final Clocks clocks;
+
+    /// @param inner runs calls with the client's rights, answers each once, and never throws
+    public TransactCalls(BiConsumer<List<ClientCall>, Consumer<ClientAnswer>> inner, Clocks clocks) {
+        this.inner = inner;
+        this.clocks = clocks;
+    }
+
+    public void run(List<ClientCall> calls, Consumer<ClientAnswer> answers) {
+        long startNanos = clocks.nanoTime();
+        List<ClientCall> others = new ArrayList<>(calls.size());
+        List<ClientCall> submits = new ArrayList<>();
+        // Each is let go once it is answered, so that the slowest keeps no other in memory.
+        Map<Long, ClientCall> byTag = new ConcurrentHashMap<>();
+        for (ClientCall call : calls) {
+            if (call.kind() != RequestCase.TRANSACT) {
+                others.add(call);
+                continue;
+            }
+            try {
+                // Tags may repeat, and only they say which submit an answer is for.
+                if (call.usualFinish() instanceof GivenFinish usual
+                        && FinishedRun.headerOf(usual.bare(), clocks.nowMicros()) instanceof Transaction header
+                        && byTag.putIfAbsent(call.tag(), call) == null) {
+                    submits.add(call.submitting(usual.with(header)));
+                } else {
+                    UnknownFields.refuseAnywhereIn(call.message());
+                    finished(call, startNanos, answers).start(call.isBegun());
+                }
+            } catch (BadRun | ApiException refusal) {
+                refuse(call, refusal, answers);
+            }
+        }
+        if (!submits.isEmpty()) {
+            inner.accept(
+                    submits,
+                    answer -> onSubmitted(requireNonNull(byTag.remove(answer.tag())), answer, startNanos, answers));
+        }
+        if (!others.isEmpty()) {
+            inner.accept(others, answers);
+        }
+    }
+
+    private void onSubmitted(ClientCall call, ClientAnswer answer, long startNanos, Consumer<ClientAnswer> answers) {
+        if (answer instanceof ClientAnswer.Encoded commit) {
+            answers.accept(commit);
+            return;
+        }
+        try {
+            finished(call, startNanos, answers).onSubmitted(answer.message());
+        } catch (ApiException malformed) {
+            refuse(call, malformed, answers);
+        }
+    }
+
+    private FinishedRun finished(ClientCall call, long startNanos, Consumer<ClientAnswer> answers) {
+        long tag = call.tag();
+        String traceHeader = call.traceHeader();
+        return new FinishedRun(
+                call.message().getTransact(),
+                (step, answered) -> inner.accept(
+                        List.of(ClientCall.of(step).asStepOf(traceHeader)),
+                        answer -> answered.accept(answer.message())),
+                clocks,
+                startNanos,
+                RequestLimits.deadlineMillis(call.deadlineMillis()),
+                answer -> answers.accept(built(answer, tag)));
+    }
+
+    private static ClientAnswer built(Answer answer, long tag) {
+        return new ClientAnswer.Built(answer.toBuilder().setTag(tag).build());
+    }
+
+    private static void refuse(ClientCall call, RuntimeException why, Consumer<ClientAnswer> answers) {
+        answers.accept(ClientAnswer.failed(
+                call.tag(),
+                ApiException.invalid(String.valueOf(why.getMessage())).toFailure()));
+    }
+}

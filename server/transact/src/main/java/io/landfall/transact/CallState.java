@@ -1,0 +1,157 @@
+package io.landfall.transact;
+
+import static com.google.protobuf.WireFormat.WIRETYPE_FIXED64;
+import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import io.landfall.api.LockedKey;
+import io.landfall.api.Run;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/// What one call of `transact` remembers from run to run. Its client carries it, as `state`.
+///
+/// It is untrusted input. Its checksum only catches mistakes, such as the state of another name. A forged one
+/// gains nothing, since a plain submit may choose its ID and its age too. The fields are protobuf's, and unknown
+/// ones are skipped, so that a call can move between the builds of a cluster that is being upgraded.
+final class CallState {
+    private static final int MOST_BYTES = 4 << 10;
+    private static final int MOST_FAILED_CHECKS = 64;
+    private static final int MOST_COUNT = 1_000_000_000;
+
+    private static final int NUMBER = 1;
+    private static final int SINCE = 2;
+    private static final int LOSSES = 3;
+    private static final int TORN_RUNS = 4;
+    private static final int FAILED_CHECK = 5;
+    private static final int LOCKED = 6;
+
+    /// Of the attempt that a run is submitted as.
+    int number = 1;
+
+    /// When the call began, or 0 if no node has dated it yet.
+    long sinceMicros;
+
+    /// How many attempts this call has lost, without those of earlier calls that it only walked through.
+    int losses;
+
+    /// How often the function gave up, threw, had an add refused or lost again on reads that were not confirmed.
+    int tornRuns;
+
+    /// What kept its latest attempt from a key, in case time runs out.
+    @Nullable
+    LockedKey locked;
+
+    /// Digests, oldest first. One that is forgotten costs another run.
+    private final List<Long> failedChecks = new ArrayList<>();
+
+    /// Throws a [BadRun].
+    static CallState of(Run run) {
+        CallState state = new CallState();
+        ByteString given = run.getState();
+        if (given.isEmpty()) {
+            return state;
+        }
+        int length = given.size() - Integer.BYTES;
+        if (length < 0
+                || length > MOST_BYTES
+                || !given.substring(length).equals(checksum(run.getName(), given.substring(0, length)))) {
+            throw notOurs();
+        }
+        try {
+            state.read(given.substring(0, length).newCodedInput());
+        } catch (IOException _) {
+            throw notOurs();
+        }
+        if (state.number < 1 || state.sinceMicros < 0) {
+            throw notOurs();
+        }
+        return state;
+    }
+
+    private void read(CodedInputStream in) throws IOException {
+        for (int tag; (tag = in.readTag()) != 0; ) {
+            switch (tag) {
+                case NUMBER << 3 -> number = count(in);
+                case SINCE << 3 -> sinceMicros = in.readInt64();
+                case LOSSES << 3 -> losses = count(in);
+                case TORN_RUNS << 3 -> tornRuns = count(in);
+                case FAILED_CHECK << 3 | WIRETYPE_FIXED64 -> failsFirstTime(in.readFixed64());
+                case LOCKED << 3 | WIRETYPE_LENGTH_DELIMITED -> locked = LockedKey.parseFrom(in.readBytes());
+                default -> in.skipField(tag);
+            }
+        }
+    }
+
+    private static int count(CodedInputStream in) throws IOException {
+        long count = in.readUInt64();
+        if (count < 0 || count > MOST_COUNT) {
+            throw notOurs();
+        }
+        return (int) count;
+    }
+
+    private static BadRun notOurs() {
+        return new BadRun("the state is not one that a node gave for this name; send that of the last \"again\""
+                + " unchanged, or none for a first run");
+    }
+
+    ByteString encode(String name) {
+        ByteString.Output bytes = ByteString.newOutput();
+        CodedOutputStream out = CodedOutputStream.newInstance(bytes, 64);
+        try {
+            out.writeUInt32(NUMBER, number);
+            out.writeInt64(SINCE, sinceMicros);
+            out.writeUInt32(LOSSES, losses);
+            out.writeUInt32(TORN_RUNS, tornRuns);
+            for (long digest : failedChecks) {
+                out.writeFixed64(FAILED_CHECK, digest);
+            }
+            if (locked != null) {
+                out.writeMessage(LOCKED, locked);
+            }
+            out.flush();
+        } catch (IOException impossible) {
+            throw new UncheckedIOException(impossible);
+        }
+        return bytes.toByteString().concat(checksum(name, bytes.toByteString()));
+    }
+
+    private static ByteString checksum(String name, ByteString fields) {
+        CRC32C sum = new CRC32C();
+        sum.update(name.getBytes(UTF_8));
+        sum.update(fields.asReadOnlyByteBuffer());
+        return ByteString.copyFrom(
+                ByteBuffer.allocate(Integer.BYTES).putInt((int) sum.getValue()).array());
+    }
+
+    /// Notes that a check has failed, and says whether that is news.
+    boolean failsFirstTime(long digest) {
+        if (failedChecks.contains(digest)) {
+            return false;
+        }
+        if (failedChecks.size() == MOST_FAILED_CHECKS) {
+            failedChecks.removeFirst();
+        }
+        return failedChecks.add(digest);
+    }
+
+    /// Until its first answer, a call is dated by each node that it reaches. So no client needs the cluster's
+    /// clock.
+    long sinceMicros(Run run, long nowMicros) {
+        long elapsed = run.getElapsedMicros() < 0 ? Long.MAX_VALUE : run.getElapsedMicros();
+        return sinceMicros != 0 ? sinceMicros : Math.max(1, nowMicros - Math.min(elapsed, nowMicros));
+    }
+
+    String id(String name) {
+        return number == 1 ? name : name + "~" + number;
+    }
+}

@@ -1,0 +1,11 @@
+package io.landfall.transact;
+
+import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import java.util.function.Consumer;
+
+/// The cluster, as the client whose function ran may use it.
+public interface Cluster {
+    /// Gives exactly one answer, on any thread, by about the call's deadline.
+    void call(Call call, Consumer<Answer> answered);
+}
