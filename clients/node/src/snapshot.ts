@@ -1,8 +1,6 @@
-import { create } from "@bufbuild/protobuf";
 import { timestampDate } from "@bufbuild/protobuf/wkt";
 import { requireOnly, requireText } from "./exact.js";
 import type { Answer, CollectionCut, Entry } from "./gen/landfall/v1/landfall_pb.js";
-import { EntrySchema } from "./gen/landfall/v1/landfall_pb.js";
 import { expect, type Request } from "./nodes.js";
 import type { Range } from "./scan.js";
 
@@ -22,8 +20,6 @@ export interface Snapshot {
 type Ask = (request: Request) => Promise<Answer>;
 
 const PAGE = 10_000;
-/** For a counter that never had its value at the cut. No check passes with it. */
-const NO_REVISION = 1n << 62n;
 
 /** Scans first, so that the cut holds all that the pages show, and then applies the cut's later changes. */
 export async function takeSnapshot(ranges: SnapshotRange[], follow: boolean, ask: Ask): Promise<Snapshot> {
@@ -62,36 +58,11 @@ export async function takeSnapshot(ranges: SnapshotRange[], follow: boolean, ask
 }
 
 /** In the order of their keys. A deleted one has revision 0. */
-async function writtenSince(
-  after: bigint,
-  { collection, through, also }: CollectionCut,
-  cluster: string,
-  ask: Ask,
-): Promise<Entry[]> {
-  const last = also.at(-1) ?? through;
-  const later = new Set(also);
+async function writtenSince(after: bigint, cut: CollectionCut, cluster: string, ask: Ask): Promise<Entry[]> {
   const written = new Map<string, Entry>();
-  const addedOutside = new Map<string, bigint>();
-  while (after < last) {
-    const request = { collection, after, limit: Math.min(Number(last - after), PAGE), detail: true, following: true };
-    const { changes } = expect("changes", await ask({ case: "changes", value: { ...request, cluster } }));
-    for (const { revision, transaction, writes } of changes) {
-      after = revision;
-      for (const { key, value, delta, expiry } of writes) {
-        const outside = addedOutside.get(key);
-        if (revision > through && !later.has(revision)) {
-          addedOutside.set(key, (outside ?? 0n) + (delta ?? 0n));
-        } else if (outside !== undefined && delta !== undefined && value.case === "int") {
-          const patched = { case: "int" as const, value: value.value - outside };
-          written.set(key, create(EntrySchema, { key, revision: NO_REVISION, transaction, value: patched }));
-        } else {
-          written.set(
-            key,
-            create(EntrySchema, value.case === "deleted" ? { key } : { key, revision, transaction, value, expiry }),
-          );
-        }
-      }
-    }
+  for (let page = { after, done: false, entries: [] as Entry[] }; !page.done; ) {
+    page = expect("catchUp", await ask({ case: "catchUp", value: { cut, after: page.after, cluster } }));
+    page.entries.forEach((entry) => written.set(entry.key, entry));
   }
   return [...written.values()].sort((one, other) => compare(one.key, other.key));
 }

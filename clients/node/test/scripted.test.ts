@@ -44,6 +44,8 @@ function replaceable(t: TestContext, { hasDirectory = true } = {}): Promise<Land
         return {
           cut: { cursor: cluster, time: "2027-01-01T00:00:00Z", collections: [{ collection: "c", through: 5 }] },
         };
+      case "catchUp":
+        return request.value.cluster === cluster ? { catchUp: { done: true } } : { failure: { code: status.OUT_OF_RANGE } };
       case "changes":
         return (request.value.cluster || cluster) === cluster
           ? { changes: { cluster, revision: 5, changes: [{ revision: Number(request.value.after) + 1 }] } }

@@ -27,7 +27,9 @@ class ReplacedClusterTest(unittest.TestCase):
             case "changes" if call.changes.cluster in ("", self.cluster):
                 changes = [{"revision": call.changes.after + 1}]
                 return {"changes": {"cluster": self.cluster, "revision": 5, "changes": changes}}
-            case "changes" | "cut":
+            case "catch_up" if call.catch_up.cluster == self.cluster:
+                return {"catchUp": {"done": True}}
+            case "changes" | "cut" | "catch_up":
                 return {"failure": {"code": Code.OUT_OF_RANGE}}
         return PONG
 

@@ -31,11 +31,12 @@ _LONGEST_PAUSE_SECONDS = 0.2
 _LARGE_BYTES = 64 << 10
 # No legal call comes near this. A message of over 4 MiB would end its session, and the calls beside it.
 _MOST_BYTES = 3 << 20
-_PAGED = frozenset(("scan", "changes", "partials", "partial_feed", "cluster_changes"))
+_PAGED = frozenset(("scan", "changes", "partials", "partial_feed", "cluster_changes", "catch_up"))
 # In an answer, UNAUTHENTICATED means that the session's token ran out, and the next session may have a newer one.
 _UNSERVED = frozenset(
     (Code.UNAVAILABLE, Code.DEADLINE_EXCEEDED, Code.CANCELLED, Code.INTERNAL, Code.UNKNOWN, Code.UNAUTHENTICATED)
 )
+_TOO_OLD = "A node is older than this client, and does not know this call. Upgrade the nodes first."
 _REFUSALS = (Code.UNAUTHENTICATED, Code.PERMISSION_DENIED)
 
 
@@ -244,6 +245,8 @@ class _Exchange:
         failure = answer.failure
         if failure.code == Code.INVALID_ARGUMENT and self._call.WhichOneof("request") is None:
             return answer  # That is how a ping is answered.
+        if failure.message.startswith("the call is empty"):  # A node takes a kind that it does not know for none.
+            raise LandfallError(Code.FAILED_PRECONDITION, _TOO_OLD)
         if failure.HasField("locked"):
             self._locked = failure
         elif failure.code in _UNSERVED:

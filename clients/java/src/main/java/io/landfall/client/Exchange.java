@@ -32,6 +32,9 @@ final class Exchange {
     /** One frame of HTTP/2, which is the least that shows as progress. */
     private static final int SMALL_BYTES = 16 << 10;
 
+    private static final String TOO_OLD =
+            "A node is older than this client, and does not know this call. Upgrade the nodes first.";
+
     /** What ends a call, other than a refusal. */
     enum Until {
         /** An answer, or the deadline. */
@@ -227,7 +230,12 @@ final class Exchange {
                     fail(new LandfallException(failure));
                 }
             }
-            default -> fail(new LandfallException(failure));
+            // A node takes a call of a kind that it does not know for an empty one.
+            default ->
+                fail(
+                        failure.getMessage().startsWith("the call is empty")
+                                ? new LandfallException(Status.Code.FAILED_PRECONDITION, TOO_OLD)
+                                : new LandfallException(failure));
         }
     }
 

@@ -86,11 +86,6 @@ public final class LandfallException extends RuntimeException {
         return isUnanswered() || (code == Status.Code.RESOURCE_EXHAUSTED && !failure.hasSaturatedKey());
     }
 
-    /** A node takes a call of a kind that it does not know for an empty one. */
-    boolean isOfUnknownCall() {
-        return code == Status.Code.INVALID_ARGUMENT && failure.getMessage().startsWith("the call is empty");
-    }
-
     /** Whether a finish was refused before anybody looked at its name. */
     boolean isUnread() {
         return code == Status.Code.INVALID_ARGUMENT && !failure.getEndsCall();

@@ -2,8 +2,8 @@ package io.landfall.client;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Timestamp;
-import io.landfall.api.Change;
-import io.landfall.api.ChangesRequest;
+import io.landfall.api.CatchUpRequest;
+import io.landfall.api.CatchUpResponse;
 import io.landfall.api.CollectionCut;
 import io.landfall.api.CutRequest;
 import io.landfall.api.CutResponse;
@@ -11,7 +11,6 @@ import io.landfall.api.Entry;
 import io.landfall.api.ScanRequest;
 import io.landfall.api.ScanResponse;
 import io.landfall.api.SnapshotScan;
-import io.landfall.api.Write;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,11 +21,9 @@ import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -39,9 +36,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Snapshot implements AutoCloseable {
     static final int PAGE = 10_000;
-
-    /** For a counter that never had its value at the cut. No check passes with it. */
-    private static final long NO_REVISION = 1L << 62;
 
     /** Where a page is in the file, and its last key, unless it is the range's last page. */
     private record Page(long at, int length, @Nullable ByteString lastKey) {}
@@ -156,58 +150,20 @@ public final class Snapshot implements AutoCloseable {
     }
 
     private void catchUp(AsyncLandfall landfall, CollectionCut included, long scanned) {
-        Set<Long> also = new HashSet<>(included.getAlsoList());
-        long last = also.stream().reduce(included.getThrough(), Math::max);
         List<Range> own = ranges.stream()
                 .filter(range -> range.scan.getCollection().equals(included.getCollection()))
                 .toList();
-        Map<String, Long> addedOutside = new HashMap<>();
-        for (long after = scanned; after < last; ) {
-            var request = ChangesRequest.newBuilder()
-                    .setCollection(included.getCollection())
-                    .setAfter(after)
-                    .setCluster(clusterId)
-                    .setDetail(true)
-                    .setFollowing(true)
-                    .setLimit((int) Math.min(last - after, PAGE));
-            for (Change change :
-                    Landfall.await(landfall.changes(request.build())).getChangesList()) {
-                after = change.getRevision();
-                for (Write write : change.getWritesList()) {
-                    if (after <= included.getThrough() || also.contains(after)) {
-                        own.stream()
-                                .filter(range -> range.covers(write.getKeyBytes()))
-                                .forEach(range -> range.written.put(
-                                        write.getKeyBytes(), entry(change, write, addedOutside.get(write.getKey()))));
-                    } else {
-                        addedOutside.merge(write.getKey(), write.getDelta(), Long::sum);
-                    }
-                }
+        var request = CatchUpRequest.newBuilder().setCut(included).setCluster(clusterId);
+        CatchUpResponse page = CatchUpResponse.newBuilder().setAfter(scanned).build();
+        while (!page.getDone()) {
+            page = Landfall.await(
+                    landfall.catchUp(request.setAfter(page.getAfter()).build()));
+            for (Entry entry : page.getEntriesList()) {
+                own.stream()
+                        .filter(range -> range.covers(entry.getKeyBytes()))
+                        .forEach(range -> range.written.put(entry.getKeyBytes(), entry));
             }
         }
-    }
-
-    /** @param addedOutside what earlier adds that are not in the cut have added to the key, if there were any */
-    private static Entry entry(Change change, Write write, @Nullable Long addedOutside) {
-        var entry = Entry.newBuilder()
-                .setKey(write.getKey())
-                .setRevision(change.getRevision())
-                .setTransaction(change.getTransaction());
-        if (write.hasExpiry()) {
-            entry.setExpiry(write.getExpiry());
-        }
-        if (addedOutside != null && write.hasDelta()) {
-            return entry.setRevision(NO_REVISION)
-                    .setInt(write.getInt() - addedOutside)
-                    .build();
-        }
-        return (switch (write.getValueCase()) {
-                    case TEXT -> entry.setText(write.getText());
-                    case BYTES -> entry.setBytes(write.getBytes());
-                    case INT -> entry.setInt(write.getInt());
-                    case DELETED, VALUE_NOT_SET -> entry.clearRevision();
-                })
-                .build();
     }
 
     private Stream<Entry> entries(Range range, int index) {

@@ -74,7 +74,9 @@ class ReplacedClusterTest {
     private Answer.Builder answer(Call call) {
         Answer.Builder answer = Answer.newBuilder();
         ChangesRequest changes = call.getChanges();
-        String pinned = call.getScan().getCluster() + call.getCut().getCluster();
+        String pinned = call.getScan().getCluster()
+                + call.getCut().getCluster()
+                + call.getCatchUp().getCluster();
         if (!pinned.isEmpty() && !pinned.equals(cluster)) {
             return ScriptedNode.failure(Status.Code.OUT_OF_RANGE);
         } else if (call.hasListCollections()) {
@@ -83,6 +85,8 @@ class ReplacedClusterTest {
         } else if (call.hasScan()) {
             answer.getScanBuilder().setRevision(3).setCluster(call.getScan().hasCluster() ? cluster : "");
             cluster = "new#2";
+        } else if (call.getCatchUp().getCluster().equals(cluster)) {
+            answer.getCatchUpBuilder().setDone(true);
         } else if (call.hasCut()) {
             answer.getCutBuilder()
                     .setCursor(cluster)

@@ -89,7 +89,7 @@ public record Operation(
 
     /// Whether it needs changes or outcomes that it does not name, and so may fall behind any retention.
     public boolean readsACut() {
-        return call.hasSnapshot() || call.hasClusterChanges();
+        return call.hasSnapshot() || call.hasCatchUp() || call.hasClusterChanges();
     }
 
     /// Whether it was refused because its name has another fingerprint.

@@ -3,10 +3,15 @@ package io.landfall.simulator;
 import com.google.protobuf.util.Durations;
 import io.grpc.Status;
 import io.landfall.api.Call;
+import io.landfall.api.CatchUpRequest;
+import io.landfall.api.CatchUpResponse;
 import io.landfall.api.ClusterChangesRequest;
+import io.landfall.api.CollectionCut;
 import io.landfall.api.CutRequest;
 import io.landfall.api.Entry;
 import io.landfall.api.Part;
+import io.landfall.api.ScanRequest;
+import io.landfall.api.ScanResponse;
 import io.landfall.api.SnapshotRequest;
 import io.landfall.api.SnapshotResponse;
 import io.landfall.api.Transaction;
@@ -14,7 +19,9 @@ import io.landfall.simulator.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /// Moves money between collections, and keeps asking for snapshots in which it must balance. It also asks for cuts and
 /// follows the cluster, for the checker to judge.
@@ -88,8 +95,51 @@ final class Auditor {
         calls.send(Call.newBuilder().setSubmit(transfer), _ -> {});
     }
 
+    /// As a client takes one of any size.
+    private void snapshotInSteps(String collection) {
+        calls.send(Call.newBuilder().setScan(ScanRequest.newBuilder().setCollection(collection)), scanned -> {
+            ScanResponse page = scanned.heard().getScan();
+            if (!scanned.heard().hasScan() || !page.getNextPageToken().isEmpty()) {
+                return;
+            }
+            Map<String, Long> keys = new HashMap<>();
+            page.getEntriesList().forEach(entry -> keys.put(entry.getKey(), entry.getInt()));
+            calls.send(Call.newBuilder().setCut(CutRequest.newBuilder().addCollections(collection)), taken -> {
+                if (taken.heard().hasCut()) {
+                    catchUp(taken.heard().getCut().getCollections(0), page.getRevision(), keys);
+                }
+            });
+        });
+    }
+
+    private void catchUp(CollectionCut cut, long after, Map<String, Long> keys) {
+        calls.send(
+                Call.newBuilder()
+                        .setCatchUp(CatchUpRequest.newBuilder().setCut(cut).setAfter(after)),
+                result -> {
+                    if (result.failedWith(Status.Code.INVALID_ARGUMENT)) {
+                        throw new AssertionError(result + " was refused a cut of its own cluster: " + result.heard());
+                    }
+                    CatchUpResponse page = result.heard().getCatchUp();
+                    page.getEntriesList().forEach(entry -> keys.put(entry.getKey(), entry.getInt()));
+                    count("snapshots_caught_up", page.getEntriesCount() > 0);
+                    long noted = keys.entrySet().stream()
+                            .filter(entry -> entry.getKey().startsWith(NOTES))
+                            .mapToLong(Map.Entry::getValue)
+                            .sum();
+                    if (page.getDone() && keys.getOrDefault(BALANCE, 0L) != noted) {
+                        throw new AssertionError(result + " does not balance at " + cut + ": " + keys);
+                    } else if (result.heard().hasCatchUp() && !page.getDone()) {
+                        catchUp(cut, page.getAfter(), keys);
+                    }
+                });
+    }
+
     /// The checker sees to it that a note is in both collections or in neither.
     private void snapshot() {
+        if (world.chance(0.3)) {
+            snapshotInSteps(world.pick(workload.collections()));
+        }
         SnapshotRequest.Builder request = SnapshotRequest.newBuilder();
         for (String collection : workload.collections()) {
             request.addReadsBuilder().setCollection(collection).addKeys(BALANCE);

@@ -9,6 +9,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.WireFormat;
 import io.landfall.api.Answer;
 import io.landfall.api.BackupResponse;
+import io.landfall.api.CatchUpResponse;
 import io.landfall.api.Change;
 import io.landfall.api.ChangesResponse;
 import io.landfall.api.ClusterChangesResponse;
@@ -126,6 +127,8 @@ final class DecodedSizes {
             case Answer any when any.hasChanges() -> ofAnswer(any.getChanges());
             case Answer any when any.hasClusterChanges() -> ofAnswer(any.getClusterChanges());
             case Answer any when any.hasSnapshot() -> ofAnswer(any.getSnapshot());
+            case Answer any when any.hasCatchUp() -> ofAnswer(any.getCatchUp());
+            case CatchUpResponse page -> ofItems(page, page.getEntriesCount());
             case BackupResponse page -> ofItems(page, page.getCatalog().getCollectionsCount());
             case SnapshotResponse snapshot ->
                 ofItems(

@@ -6,6 +6,7 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.protobuf.StatusProto;
 import io.landfall.api.BackupResponse;
+import io.landfall.api.CatchUpResponse;
 import io.landfall.api.ChangesResponse;
 import io.landfall.api.ClusterChangesResponse;
 import io.landfall.api.CutResponse;
@@ -80,6 +81,7 @@ final class Failures {
                 || answer instanceof PartialFeedResponse
                 || answer instanceof SnapshotResponse
                 || answer instanceof CutResponse
+                || answer instanceof CatchUpResponse
                 || answer instanceof ClusterChangesResponse
                 || answer instanceof BackupResponse);
     }
@@ -87,7 +89,7 @@ final class Failures {
     static Failure inPlaceOf(ClientAnswer answer) {
         return inPlaceOfAnswer(
                 switch (answer.kind()) {
-                    case READ, SCAN, CHANGES, PARTIALS, PARTIAL_FEED, SNAPSHOT, CUT, CLUSTER_CHANGES -> true;
+                    case READ, SCAN, CHANGES, PARTIALS, PARTIAL_FEED, SNAPSHOT, CUT, CATCH_UP, CLUSTER_CHANGES -> true;
                     case FAILURE, COLLECTION, COLLECTIONS, ERASE, OUTCOME, AGAIN, RETHROW, RESPONSE_NOT_SET -> false;
                 });
     }

@@ -34,6 +34,7 @@ final class VisibleExpiries {
         return switch (answer.getResponseCase()) {
             case READ -> expiriesOf(answer.getReadBuilder().getEntriesBuilderList());
             case SCAN -> expiriesOf(answer.getScanBuilder().getEntriesBuilderList());
+            case CATCH_UP -> expiriesOf(answer.getCatchUpBuilder().getEntriesBuilderList());
             case SNAPSHOT ->
                 Stream.concat(
                                 answer.getSnapshotBuilder().getReadsBuilderList().stream(),

@@ -59,6 +59,7 @@ public final class RequestChecks {
             case DECLINE -> REQUESTS.decline(call.getDecline());
             case CLUSTER_CHANGES ->
                 ClusterCursor.parse(call.getClusterChanges().getCursor(), 0, 3).toString();
+            case CATCH_UP -> CatchUpCall.plan(call.getCatchUp(), CATALOG);
             case SNAPSHOT, CUT, DROP_COLLECTION, ERASE, LIST_COLLECTIONS, REQUEST_NOT_SET -> call;
         };
     }
