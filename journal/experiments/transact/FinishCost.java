@@ -13,7 +13,8 @@ import io.landfall.server.calls.TransactCalls;
 import io.landfall.transact.Clocks;
 import java.lang.management.ManagementFactory;
 
-/// The thread's CPU time for a node to take in three reads and a commit of three parts, as plain calls and as a run.
+/// The thread's CPU time for a node to take in three reads and a commit of three parts, as plain calls and as a
+/// run.
 ///
 ///     ./landfall java journal/experiments/transact/FinishCost.java
 class FinishCost implements Clocks {
