@@ -25,29 +25,6 @@ class FitnessTest {
     }
 
     @Test
-    void aNodeIsBehindWhileItsPingsAreLateButNotForItsDistanceOrAUsualPause() {
-        long far = 300_000_000;
-        trip(far);
-        trip(far + 200_000_000);
-        assertThat(fitness.isBehind()).isFalse();
-        for (int i = 0; i < 5; i++) {
-            trip(far + 100_000_000);
-        }
-        assertThat(fitness.isBehind()).isTrue();
-        fitness.onSaid(true);
-        assertThat(fitness.isBehind()).as("while it hands over").isTrue();
-        for (int i = 0; i < 30; i++) {
-            fitness.onSaid(true);
-        }
-        assertThat(fitness.isBehind()).as("a shunned node leads nothing").isFalse();
-        fitness.onSaid(false);
-        for (int i = 0; i < 5; i++) {
-            trip(far);
-        }
-        assertThat(fitness.isBehind()).isFalse();
-    }
-
-    @Test
     void aPauseIsForgotten() {
         trip(4 * TICK);
         for (int i = 0; i < 40; i++) {

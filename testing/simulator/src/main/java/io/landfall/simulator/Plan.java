@@ -105,6 +105,11 @@ record Plan(
         return withSettings(settings.withRelaying(new RelaySettings(0, aboveWrites)));
     }
 
+    /// The same, with so few credits that even a few clients' calls wait for them.
+    Plan withCredits(int most) {
+        return withSettings(settings.withMostCredits(most));
+    }
+
     private Plan withSettings(NodeSettings next) {
         return new Plan(
                 nodes,

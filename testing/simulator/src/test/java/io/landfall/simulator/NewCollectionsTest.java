@@ -135,7 +135,7 @@ class NewCollectionsTest {
         throw new AssertionError("every collection went to the directory's cell");
     }
 
-    private static Catalog catalogOf(Host host) {
+    static Catalog catalogOf(Host host) {
         return CatalogCache.saved(
                 host.node().orElseThrow().identity(), host.machine.process().store());
     }

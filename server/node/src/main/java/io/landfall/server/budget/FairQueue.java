@@ -12,17 +12,17 @@ import org.jspecify.annotations.Nullable;
 
 /// Serves tenants in turn, each tenant's connections in turn, and each connection's items in order. So a client waits
 /// for one item of each other client, however many those have queued.
-final class FairQueue<T> {
+public final class FairQueue<T> {
     private final SequencedMap<Integer, SequencedMap<Integer, SequencedSet<T>>> byTenant = new LinkedHashMap<>();
 
-    void add(int client, T item) {
+    public void add(int client, T item) {
         byTenant.computeIfAbsent(ClientIds.tenant(client), _ -> new LinkedHashMap<>())
                 .computeIfAbsent(client, _ -> new LinkedHashSet<>())
                 .add(item);
     }
 
     /// Says whether the item was still waiting.
-    boolean remove(int client, T item) {
+    public boolean remove(int client, T item) {
         var connections = byTenant.get(ClientIds.tenant(client));
         var items = connections == null ? null : connections.get(client);
         if (connections == null || items == null || !items.remove(item)) {
@@ -38,8 +38,7 @@ final class FairQueue<T> {
     }
 
     /// The next item of the first tenant in line that may be served, or null.
-    @Nullable
-    T poll(IntPredicate mayServeTenant) {
+    public @Nullable T poll(IntPredicate mayServeTenant) {
         for (int tenant : byTenant.keySet()) {
             if (mayServeTenant.test(tenant)) {
                 return take(tenant);
@@ -48,7 +47,7 @@ final class FairQueue<T> {
         return null;
     }
 
-    boolean isEmpty() {
+    public boolean isEmpty() {
         return byTenant.isEmpty();
     }
 

@@ -81,8 +81,9 @@ public final class ThrottleReporter {
         String key = TextFormat.escapeBytes(cause.key.getKeyBytes());
         String message = switch (cause.kind) {
             case SLOWED ->
-                "Calls are queueing, so clients are slowing down. Tenant %s has the most open.".formatted(tenant);
-            case REFUSED -> "Refusing some new work of tenant %s, which has not slowed down.".formatted(tenant);
+                "The cluster is at its limit, so calls of tenant %s wait before they start.".formatted(tenant);
+            case REFUSED ->
+                "Refusing some new work of tenant %s, which has waited too long to start.".formatted(tenant);
             case OUT_OF_MEMORY -> "Refusing work of tenant %s, which has used its share of memory.".formatted(tenant);
             default ->
                 "Refusing readers of %s '%s', which is saturated."

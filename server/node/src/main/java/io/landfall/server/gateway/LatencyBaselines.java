@@ -3,10 +3,10 @@ package io.landfall.server.gateway;
 import java.util.Arrays;
 
 /// How long one kind of call takes when nothing queues, by the node that leads its group. What a call takes beyond
-/// that is its *delay*, so that distance is not taken for overload. Use it on one gateway's loop.
+/// that is its *delay*, so that distance is not taken for overload. The [Door]'s lock guards it.
 ///
 /// A baseline falls towards any shorter time. It must also rise when a path gets longer, but not with a standing
-/// queue, or clients would let that grow without end. So it follows longer times only while the gateway is too idle
+/// queue, or the pools would let that grow without end. So it follows longer times only while the node is too idle
 /// to have caused them, and otherwise drifts up very slowly.
 final class LatencyBaselines {
     private static final long UNKNOWN = Long.MIN_VALUE;
@@ -22,7 +22,7 @@ final class LatencyBaselines {
 
     /// Learns from one call, and returns the baseline.
     ///
-    /// @param idle whether the gateway has too few calls open to make a queue
+    /// @param idle whether the node has too few calls open to make a queue
     long observe(int node, long tookNanos, long nowNanos, boolean idle) {
         if (node >= byNode.length) {
             int known = byNode.length;

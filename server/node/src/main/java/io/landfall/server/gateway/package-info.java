@@ -1,2 +1,2 @@
-/// Asks a group's leader until it answers ([Gateway]), and measures how long calls queue ([CongestionMeter]).
+/// Lets a call start once the node has credits for it ([Door]), and asks a group's leader until it answers ([Gateway]).
 package io.landfall.server.gateway;

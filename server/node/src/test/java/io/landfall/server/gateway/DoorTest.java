@@ -1,0 +1,342 @@
+package io.landfall.server.gateway;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.landfall.api.Call;
+import io.landfall.api.ReadRequest;
+import io.landfall.api.Throttle;
+import io.landfall.api.Transaction;
+import io.landfall.api.Turn;
+import io.landfall.replication.loop.Loop;
+import io.landfall.server.budget.ClientIds;
+import io.landfall.server.budget.ThrottleReporter;
+import io.landfall.server.calls.ClientCall;
+import io.landfall.server.gateway.Door.Work;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/// Time is counted. Each test begins with an idle node that is short of cores, and whose commits take 10 ms.
+class DoorTest {
+    private static final long MS = 1_000_000;
+    private static final int GREEDY = ClientIds.of("greedy", 1);
+    private static final int MODEST = ClientIds.of("modest", 2);
+    private static final int[] OWN = {0};
+    private static final int[] OTHER = {1};
+    private static final int[] BOTH = {0, 1};
+    private static final int FIRST = CreditPool.FIRST_SIZE;
+
+    private record Timer(long dueNanos, long order, Runnable task) {}
+
+    private final class Caller extends Door.Entrant {
+        private final Consumer<Caller> start;
+        boolean started;
+        boolean refused;
+        long delayMillis = -1;
+
+        Caller(int client, int[] cells, Work work, int bytes, long deadlineMillis, Consumer<Caller> start) {
+            super(client, cells, work, bytes, nowNanos, MILLISECONDS.toNanos(deadlineMillis));
+            this.start = start;
+            if (door.enter(this, nowNanos)) {
+                waited(true);
+            }
+        }
+
+        @Override
+        protected void waited(boolean admitted) {
+            assertThat(started || refused).as("told twice").isFalse();
+            started = admitted;
+            refused = !admitted;
+            if (admitted) {
+                loop.execute(() -> start.accept(this));
+            }
+        }
+
+        void commitAfter(long nanos, int leader) {
+            loop.schedule(nanos, () -> {
+                delayMillis = NANOSECONDS.toMillis(door.observe(this, Door.Path.COMMIT, new int[] {leader}, nowNanos));
+                door.leave(this, nowNanos);
+            });
+        }
+    }
+
+    private final PriorityQueue<Timer> timers =
+            new PriorityQueue<>(Comparator.comparingLong(Timer::dueNanos).thenComparingLong(Timer::order));
+    private long nowNanos;
+    private long order;
+    private double coreShortage = 1;
+    private long busyUntilNanos;
+
+    private final Loop loop = new Loop() {
+        @Override
+        public int index() {
+            return 0;
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            schedule(0, task);
+        }
+
+        @Override
+        public void schedule(long delayNanos, Runnable task) {
+            timers.add(new Timer(nowNanos + delayNanos, order++, task));
+        }
+
+        @Override
+        public void afterTurn(Runnable task) {
+            execute(task);
+        }
+
+        @Override
+        public long nanoTime() {
+            return nowNanos;
+        }
+
+        @Override
+        public double coreShortage() {
+            return coreShortage;
+        }
+    };
+    private final ThrottleReporter throttles = new ThrottleReporter(() -> nowNanos);
+    private final Door door = new Door(loop, 2, 1 << 20, () -> 0, throttles);
+
+    @BeforeEach
+    void learnTheDistance() {
+        throttles.name(GREEDY, "greedy");
+        offer(100, 1, () -> 10 * MS);
+        pass(3_000);
+    }
+
+    @Test
+    void aBurstStartsOnlyAsFastAsCallsAreAnswered() {
+        List<Caller> burst = unanswered(GREEDY, OWN, Work.NEW, 1_000);
+        assertThat(started(burst)).isEqualTo(FIRST);
+
+        door.leave(burst.getFirst(), nowNanos);
+        assertThat(started(burst)).isEqualTo(FIRST + 1);
+        assertThat(burst.get(FIRST).started).as("in order").isTrue();
+    }
+
+    @Test
+    void largeCallsTakeMoreCredits() {
+        List<Caller> large = IntStream.range(0, 100)
+                .mapToObj(_ -> new Caller(GREEDY, OWN, Work.NEW, 60_000, 10_000, _ -> {}))
+                .toList();
+        assertThat(started(large)).isEqualTo(FIRST / 8);
+    }
+
+    @Test
+    void aFirstReadKeepsItsCreditUntilItsSubmitCouldBeOpen() {
+        List<Caller> reads = IntStream.range(0, 1_000)
+                .mapToObj(_ -> new Caller(GREEDY, OWN, Work.FIRST_READ, 0, 10_000, read -> door.leave(read, nowNanos)))
+                .toList();
+        pass(15);
+        assertThat(started(reads)).isEqualTo(FIRST);
+        pass(15);
+        assertThat(started(reads)).isEqualTo(2 * FIRST);
+    }
+
+    @Test
+    void workThatHasBegunGoesFirstButIsBoundedToo() {
+        unanswered(GREEDY, OWN, Work.NEW, 1_000);
+        assertThat(started(unanswered(GREEDY, OWN, Work.BEGUN, 1_000))).isEqualTo(FIRST);
+    }
+
+    @Test
+    void aModestTenantStartsAtOnceBesideOneThatFloods() {
+        unanswered(GREEDY, OWN, Work.NEW, 10_000);
+        assertThat(unanswered(MODEST, OWN, Work.NEW, 100)).allMatch(call -> call.started);
+    }
+
+    @Test
+    void aTenantsConnectionsTakeTurns() {
+        List<Caller> flood = unanswered(GREEDY, OWN, Work.NEW, 10_000);
+        List<Caller> other = unanswered(ClientIds.of("greedy", 3), OWN, Work.NEW, 1);
+        flood.subList(0, 2).forEach(call -> door.leave(call, nowNanos));
+        assertThat(started(other)).isOne();
+    }
+
+    @Test
+    void aFullCellHoldsUpOnlyTheCallsThatNeedIt() {
+        List<Caller> slow = unanswered(GREEDY, OTHER, Work.NEW, FIRST);
+        List<Caller> both = unanswered(GREEDY, BOTH, Work.NEW, 1);
+        List<Caller> own = unanswered(GREEDY, OWN, Work.NEW, FIRST);
+        assertThat(started(own)).isEqualTo(FIRST);
+
+        door.leave(slow.getFirst(), nowNanos);
+        assertThat(started(both)).as("it needs both").isZero();
+        door.leave(own.getFirst(), nowNanos);
+        assertThat(started(both)).isOne();
+    }
+
+    @Test
+    void newWorkIsRefusedAfterASecondOrHalfItsDeadlineAndBegunWorkOnlyNearItsDeadline() {
+        List<Caller> begun = unanswered(GREEDY, OWN, Work.BEGUN, 100_000);
+        Caller patient = new Caller(GREEDY, OWN, Work.NEW, 0, 10_000, _ -> {});
+        Caller hasty = new Caller(GREEDY, OWN, Work.NEW, 0, 100, _ -> {});
+
+        pass(60);
+        assertThat(hasty.refused).isTrue();
+        pass(900);
+        assertThat(patient.refused).isFalse();
+        pass(50);
+        assertThat(patient.refused).isTrue();
+        pass(6_400);
+        assertThat(begun.stream().anyMatch(call -> call.refused)).isFalse();
+        pass(100);
+        assertThat(begun.stream().allMatch(call -> call.started || call.refused))
+                .isTrue();
+        assertThat(throttles.current())
+                .extracting(Throttle::getKind, Throttle::getTenant)
+                .containsExactlyInAnyOrder(
+                        tuple(Throttle.Kind.SLOWED, "greedy"), tuple(Throttle.Kind.REFUSED, "greedy"));
+        pass(11_000);
+        assertThat(throttles.current()).isEmpty();
+    }
+
+    @Test
+    void parkedCallsShutNoOthersOut() {
+        List<Caller> sound = new ArrayList<>();
+        for (int millis = 0; millis < 4_000; millis++) {
+            unanswered(GREEDY, OWN, Work.NEW, 10);
+            sound.add(new Caller(GREEDY, OWN, Work.NEW, 0, 10_000, call -> call.commitAfter(10 * MS, 0)));
+            pass(1);
+        }
+        assertThat(started(sound)).isEqualTo(4_000);
+        assertThat(sound.stream().skip(2_000).mapToLong(Caller::waitedNanos).max())
+                .hasValue(0);
+    }
+
+    @Test
+    void distanceIsNoDelay() {
+        List<Caller> far = new ArrayList<>();
+        for (int millis = 0; millis < 6_000; millis++) {
+            for (int i = 0; i < 5; i++) {
+                far.add(new Caller(GREEDY, OWN, Work.NEW, 0, 10_000, call -> call.commitAfter(300 * MS, 1)));
+            }
+            pass(1);
+        }
+        pass(300);
+        assertThat(far.stream().mapToLong(call -> call.delayMillis).max()).hasValue(0);
+        assertThat(far.getLast().started).isTrue();
+        assertThat(far.getLast().waitedNanos()).isZero();
+    }
+
+    @Test
+    void aStandingQueueStaysADelayAndIsKeptShort() {
+        List<Caller> calls = offer(3_000, 30, () -> serve(1_000));
+        pass(2_000);
+
+        List<Caller> served = calls.stream().filter(call -> call.started).toList();
+        assertThat(served.size()).isBetween(30_000, 32_000);
+        var delays = served.subList(5_000, 29_000).stream()
+                .mapToLong(call -> call.delayMillis)
+                .summaryStatistics();
+        assertThat(delays.getMin()).isGreaterThan(30);
+        assertThat(delays.getMax()).isLessThan(150);
+    }
+
+    @Test
+    void aDelayThatOthersCauseDoesNotShutTheDoor() {
+        coreShortage = 0;
+        offer(2_000, 1, () -> 10 * MS);
+        assertThat(started(offer(2_000, 10, () -> 200 * MS))).isEqualTo(20_000);
+    }
+
+    @Test
+    void aPathThatHasGrownLongerIsLearnedEvenUnderLoad() {
+        offer(5_000, 1, () -> 10 * MS);
+        offer(5_000, 15, () -> 200 * MS);
+        assertThat(started(offer(5_000, 1, () -> 200 * MS))).isEqualTo(5_000);
+    }
+
+    @Test
+    void aSurgeAfterACalmIsNotAllLetThroughAtOnce() {
+        offer(50_000, 2, () -> 10 * MS);
+        offer(100, 5, () -> 10 * MS);
+        assertThat(started(unanswered(GREEDY, OWN, Work.NEW, 10_000))).isLessThanOrEqualTo(FIRST);
+    }
+
+    @Test
+    void creditsAreDividedOnlyAmongThoseWhoWaitFirstByTenant() {
+        assertThat(door.shareOf(GREEDY, nowNanos)).isEqualTo(FIRST);
+        unanswered(GREEDY, OWN, Work.BEGUN, 2 * FIRST);
+        IntStream.range(10, 18).forEach(connection -> unanswered(ClientIds.of("many", connection), OWN, Work.NEW, 1));
+        unanswered(GREEDY, OWN, Work.NEW, 1);
+
+        assertThat(door.shareOf(GREEDY, nowNanos)).isEqualTo(FIRST / 2);
+        assertThat(door.shareOf(ClientIds.of("many", 10), nowNanos)).isEqualTo(FIRST / 16);
+        pass(3_000);
+        assertThat(door.shareOf(ClientIds.of("many", 10), nowNanos)).isEqualTo(FIRST);
+    }
+
+    @Test
+    void onlyATransactionsFirstCallsAreNewWork() {
+        ReadRequest.Builder read =
+                ReadRequest.newBuilder().setTurn(Turn.newBuilder().setName("b"));
+        assertThat(isNewWork(Call.newBuilder().setRead(read).build())).isTrue();
+        assertThat(isNewWork(Call.newBuilder().setRead(read).setBegun(true).build()))
+                .isFalse();
+        read.getTurnBuilder().setRelease(true);
+        assertThat(isNewWork(Call.newBuilder().setRead(read).build())).isFalse();
+
+        Transaction.Builder submit = Transaction.newBuilder().setId("b");
+        assertThat(isNewWork(Call.newBuilder().setSubmit(submit).build())).isTrue();
+        assertThat(isNewWork(
+                        Call.newBuilder().setSubmit(submit.setSinceMicros(1)).build()))
+                .isFalse();
+    }
+
+    private static boolean isNewWork(Call call) {
+        return ClientCall.of(call).isNewWork();
+    }
+
+    /// How long a call takes that joins a queue now.
+    private long serve(int perSecond) {
+        busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + 1_000 * MS / perSecond;
+        return busyUntilNanos - nowNanos + 10 * MS;
+    }
+
+    private List<Caller> offer(int perSecond, int seconds, LongSupplier tookNanos) {
+        List<Caller> calls = new ArrayList<>();
+        for (int i = 0; i < perSecond * seconds; i++) {
+            calls.add(new Caller(GREEDY, OWN, Work.NEW, 0, 10_000, call -> call.commitAfter(tookNanos.getAsLong(), 0)));
+            passNanos(1_000 * MS / perSecond);
+        }
+        return calls;
+    }
+
+    private List<Caller> unanswered(int client, int[] cells, Work work, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(_ -> new Caller(client, cells, work, 0, 10_000, _ -> {}))
+                .toList();
+    }
+
+    private static long started(List<Caller> calls) {
+        return calls.stream().filter(call -> call.started).count();
+    }
+
+    private void pass(long millis) {
+        passNanos(millis * MS);
+    }
+
+    private void passNanos(long nanos) {
+        long end = nowNanos + nanos;
+        while (!timers.isEmpty() && timers.element().dueNanos <= end) {
+            Timer next = timers.remove();
+            nowNanos = next.dueNanos;
+            next.task.run();
+        }
+        nowNanos = end;
+    }
+}
