@@ -47,6 +47,7 @@ A machine can now charge its loops for each message. At 0.4 ms, 200 callers comm
 | One slow cell of two; the other cell's p99 | 24; 4.2 s | 627; 59 ms |
 
 A first guess of at least 64 credits, with a lease of at most 1 s, sank from 851 to 595 a second within 12 s. On nodes this slow, what lapsed was 43% of the ceiling. It is now 32, and 4 s.
+Beside a tenant that says `begun` on every call, a modest one's p99 was 1.4 s. We blamed the first seconds, wrongly. A pool at its least size counted as idle, so the baseline learned that tenant's queue. Only what is in use now counts.
 
 ## What it costs
 

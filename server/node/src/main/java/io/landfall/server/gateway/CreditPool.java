@@ -23,6 +23,9 @@ final class CreditPool {
 
     static final int LEAST_SIZE = 32;
 
+    /// A little more than the least size, which work that has begun overshoots.
+    private static final int IDLE_CREDITS = 40;
+
     /// The read that begins a transaction keeps its credit for this long after its answer. Its submit is open by
     /// then, though perhaps at another node.
     static final long LOAN_NANOS = MILLISECONDS.toNanos(20);
@@ -108,7 +111,7 @@ final class CreditPool {
 
     /// Whether it holds too little to be the cause of a delay.
     boolean isIdle() {
-        return Math.min(used, size) <= LEAST_SIZE + lent();
+        return used <= IDLE_CREDITS + lent();
     }
 
     Batch take(int credits, long nowNanos) {
