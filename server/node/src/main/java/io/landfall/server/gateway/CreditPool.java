@@ -109,6 +109,11 @@ final class CreditPool {
         return used < (goesFirst ? OVERDRAFT * size : size);
     }
 
+    /// For modest tenants. After a cut, another tenant's calls may fill the overdraft for seconds.
+    boolean hasReserve() {
+        return used < (OVERDRAFT + 1) * Math.min(mostSize, Math.max(size, FIRST_SIZE));
+    }
+
     /// Whether it holds too little to be the cause of a delay.
     boolean isIdle() {
         return used <= IDLE_CREDITS + lent();

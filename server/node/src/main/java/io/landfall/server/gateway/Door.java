@@ -53,6 +53,7 @@ public final class Door {
         private final long arrivedNanos;
         private final long giveUpNanos;
         private long number;
+        private boolean isModest;
         private boolean goesFirst;
         private @Nullable FairQueue<Entrant> line;
         private long startedNanos;
@@ -150,7 +151,8 @@ public final class Door {
         for (int number : entrant.cells) {
             advance(cell(number, nowNanos), nowNanos);
         }
-        entrant.goesFirst = entrant.work == Work.BEGUN || shares.isModest(entrant.client);
+        entrant.isModest = shares.isModest(entrant.client);
+        entrant.goesFirst = entrant.work == Work.BEGUN || entrant.isModest;
         if (startOrQueue(entrant, nowNanos)) {
             return true;
         }
@@ -225,7 +227,7 @@ public final class Door {
     private boolean startOrQueue(Entrant entrant, long nowNanos) {
         for (int number : entrant.cells) {
             Cell cell = cell(number, nowNanos);
-            if (!cell.pool.hasRoom(entrant.goesFirst)) {
+            if (!cell.pool.hasRoom(entrant.goesFirst) && !(entrant.isModest && cell.pool.hasReserve())) {
                 entrant.line = entrant.goesFirst ? cell.first : cell.rest;
                 entrant.line.add(entrant.client, entrant);
                 return false;

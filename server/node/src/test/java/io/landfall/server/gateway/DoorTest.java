@@ -154,7 +154,7 @@ class DoorTest {
 
     @Test
     void aModestTenantStartsAtOnceBesideOneThatFloods() {
-        unanswered(GREEDY, OWN, Work.NEW, 10_000);
+        unanswered(GREEDY, OWN, Work.BEGUN, 10_000);
         assertThat(unanswered(MODEST, OWN, Work.NEW, 100)).allMatch(call -> call.started);
     }
 
@@ -271,6 +271,7 @@ class DoorTest {
     void creditsAreDividedOnlyAmongThoseWhoWaitFirstByTenant() {
         assertThat(door.shareOf(GREEDY, nowNanos)).isEqualTo(FIRST);
         unanswered(GREEDY, OWN, Work.BEGUN, 2 * FIRST);
+        unanswered(ClientIds.of("many", 10), OWN, Work.NEW, FIRST);
         IntStream.range(10, 18).forEach(connection -> unanswered(ClientIds.of("many", connection), OWN, Work.NEW, 1));
         unanswered(GREEDY, OWN, Work.NEW, 1);
 
