@@ -48,7 +48,7 @@ A machine can now charge its loops for each message. At 0.4 ms, 200 callers comm
 
 A first guess of at least 64 credits, with a lease of at most 1 s, sank from 851 to 595 a second within 12 s. On nodes this slow, what lapsed was 43% of the ceiling. It is now 32, and 4 s.
 Beside a tenant that says `begun` on every call, a modest one's p99 was 1.4 s. We blamed the first seconds, wrongly. A pool at its least size counted as idle, so the baseline learned that tenant's queue. Only what is in use now counts.
-Some of the modest tenant's bookings then failed, so such tenants have a reserve beyond the overdraft.
+Some of the modest tenant's bookings then failed, so such tenants have a reserve beyond the overdraft. Modesty goes by the calls that arrive, since a flood that is held back starts few.
 
 ## What it costs
 

@@ -151,6 +151,7 @@ public final class Door {
         for (int number : entrant.cells) {
             advance(cell(number, nowNanos), nowNanos);
         }
+        shares.called(entrant.client);
         entrant.isModest = shares.isModest(entrant.client);
         entrant.goesFirst = entrant.work == Work.BEGUN || entrant.isModest;
         if (startOrQueue(entrant, nowNanos)) {
@@ -239,7 +240,6 @@ public final class Door {
             largestUsed = Math.max(largestUsed, pool.transactions());
         }
         entrant.startedNanos = nowNanos;
-        shares.started(entrant.client);
         return true;
     }
 

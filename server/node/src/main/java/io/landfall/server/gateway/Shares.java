@@ -6,12 +6,12 @@ import io.landfall.server.budget.ClientIds;
 import java.util.Arrays;
 import java.util.BitSet;
 
-/// Who has lately used a node's credits, and who has had to wait for them. The [Door]'s lock guards it.
+/// Who has lately asked for a node's credits, and who has had to wait for them. The [Door]'s lock guards it.
 final class Shares {
     private static final long PERIOD_NANOS = SECONDS.toNanos(1);
 
     private static final class Period {
-        final int[] startsByTenant = new int[ClientIds.TENANTS];
+        final int[] callsByTenant = new int[ClientIds.TENANTS];
 
         /// The connections that have waited, how many of those each tenant has, and how many tenants have any.
         final BitSet connections = new BitSet(ClientIds.CONNECTIONS);
@@ -20,7 +20,7 @@ final class Shares {
         int tenants;
 
         void clear() {
-            Arrays.fill(startsByTenant, 0);
+            Arrays.fill(callsByTenant, 0);
             connections.clear();
             Arrays.fill(connectionsByTenant, 0);
             tenants = 0;
@@ -32,7 +32,7 @@ final class Shares {
     private long sinceNanos;
 
     /// Of any one tenant, in both periods.
-    private int mostStarts;
+    private int mostCalls;
 
     Shares(long nowNanos) {
         sinceNanos = nowNanos;
@@ -48,13 +48,13 @@ final class Shares {
                 last.clear();
             }
             sinceNanos = nowNanos;
-            mostStarts = Arrays.stream(last.startsByTenant).max().orElseThrow();
+            mostCalls = Arrays.stream(last.callsByTenant).max().orElseThrow();
         }
     }
 
-    void started(int client) {
-        present.startsByTenant[ClientIds.tenant(client)]++;
-        mostStarts = Math.max(mostStarts, startsOf(client));
+    void called(int client) {
+        present.callsByTenant[ClientIds.tenant(client)]++;
+        mostCalls = Math.max(mostCalls, callsOf(client));
     }
 
     void waited(int client) {
@@ -64,9 +64,9 @@ final class Shares {
         }
     }
 
-    /// Whether its tenant has started under half as many calls as the busiest.
+    /// Whether its tenant has made under half as many calls as the busiest.
     boolean isModest(int client) {
-        return startsOf(client) < mostStarts / 2;
+        return callsOf(client) < mostCalls / 2;
     }
 
     /// Credits are divided only among those who have waited for them, first by tenant and then by connection. So an
@@ -78,7 +78,7 @@ final class Shares {
         return Math.ceilDiv(credits, tenants * connections);
     }
 
-    private int startsOf(int client) {
-        return present.startsByTenant[ClientIds.tenant(client)] + last.startsByTenant[ClientIds.tenant(client)];
+    private int callsOf(int client) {
+        return present.callsByTenant[ClientIds.tenant(client)] + last.callsByTenant[ClientIds.tenant(client)];
     }
 }
