@@ -69,5 +69,7 @@ And a client took a cold node's long baseline for distance, and so ran several t
 
 - A pool is for a cell. One overloaded loop that most calls avoid looks like a key's line, so its calls queue there until they time out.
 - A node that serves only tentative reads gets no samples. Only its loans, and the door of the node that takes the submits, bound what it starts.
+- Beside that flood of calls that say `begun`, the modest tenant's bookings all commit, but their p99 is 4 s. We suspect what is let in before the first cut, and have not shown it.
+- The two changes after the benchmark have not been timed.
 - An overload can still get a node shunned for being late.
 - `CatchUpThrottle` is as it was.
