@@ -59,6 +59,15 @@ In the simulator, with five nodes and 40 groups (`WhoLeadsTest`). These are the 
 
 On processes, five nodes with `--convoys` gathered before the load began, and every answer of one run at 500 a second was right. That machine was too busy to time anything.
 
+With default settings at 30,000 a second, on one 32-core machine, alternately. The later build also has other work, so this shows no gain of the planner's by itself. Nothing was shed, and every answer was right.
+
+| Build | p50 and p99, ms | CPU for a booking, ms | Steal, cores |
+| --- | --- | --- | --- |
+| `bfdb3d2d` | 27.7/49.5, 28.1/65.9, 20.3/38.4 | 0.394, 0.376, 0.310 | 0.07, 0.56, 0 |
+| With the planner | 34.2/67.3, 22.1/41.2, 20.6/40.8 | 0.361, 0.309, 0.307 | 1.92, 0.01, 0 |
+
+So it costs nothing that three runs can show. Neither 60,000 a second nor the faster paces were timed here.
+
 ## The ledger's pace stays
 
 `LedgerPace` was to go. Without it, two mixes of `LastingOverloadTest` commit exactly 40 times in their worst ten seconds, and the test demands more. Twelve seeds gave 40 to 49, so the test's own seed is the worst of them.
