@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 @SuppressWarnings("NullAway.Init")
 class ConvoyRecoveryTest {
     private static final String SHARD = "ledger/0";
+    private static final int GROUP_OF_THE_SHARD = 1;
     private static final String SECRET = "a secret of customer 17";
 
     private static final Plan PLAN = Plans.idle(
@@ -40,6 +41,7 @@ class ConvoyRecoveryTest {
     private String a;
     private String b;
     private String c;
+    private int groupOfA;
     private int groupOfB;
 
     @BeforeEach
@@ -55,6 +57,7 @@ class ConvoyRecoveryTest {
         a = led.get(0).getName();
         b = led.get(1).getName();
         c = led.get(2).getName();
+        groupOfA = led.get(0).getId();
         groupOfB = led.get(1).getId();
         scene.callThrough(leader.id());
         scene.commit(addTo(a, b, c));
@@ -132,6 +135,36 @@ class ConvoyRecoveryTest {
 
         assertThat(scene.keys(a)).isEqualTo(scene.keys(b));
         awaitNothingLeft();
+    }
+
+    @Test
+    void aScanHasABlockThatWasSavedWhileHeldAndThenAnswered() {
+        scene.setFaults("stalls { step: GROUP_WRITE collection: '" + b + "' }");
+        Supplier<Answer> answer = scene.startSubmit(addTo(a, b));
+        scene.pass(0.5);
+        scene.setFaults("");
+
+        assertThat(answer.get().getOutcome().getOutcome()).isEqualTo(Outcome.Kind.COMMITTED);
+        assertThat(scene.keys(a)).containsExactly("n=2");
+        scene.pass(1);
+        assertThat(scene.count("fused")).isEqualTo(2);
+    }
+
+    @Test
+    void aLeaderThatIsElectedAgainGoesOnByItsOwnMarkThoughNoEndCanBeFound() {
+        scene.commit(addTo(a, b));
+        silenceB();
+        for (int group : List.of(GROUP_OF_THE_SHARD, groupOfA)) {
+            others().forEach(from -> others().forEach(to -> scene.world.wires().mute(group, from.site(), to.site())));
+        }
+        leader.nodeService().stepDown();
+        scene.pass(30);
+
+        scene.commit(addTo(a));
+        scene.pass(1);
+        assertThat(scene.keys(a)).containsExactly("n=3");
+        assertThat(scene.count("fused")).isEqualTo(3);
+        assertThat(scene.count("convoy_end_found")).isZero();
     }
 
     @Test
@@ -258,11 +291,10 @@ class ConvoyRecoveryTest {
     }
 
     private List<Store.Table> tablesWithTheSecret() {
-        int group = groupOf(a);
         List<Store.Table> found = new ArrayList<>();
         for (Host host : scene.cluster.running()) {
             for (Store.Table table : Store.Table.values()) {
-                host.machine.process().store().readNow(group, rows -> {
+                host.machine.process().store().readNow(groupOfA, rows -> {
                     rows.scan(table, new byte[0], (_, row) -> {
                         if (new Bytes(row).toString().contains(SECRET)) {
                             found.add(table);
