@@ -407,3 +407,66 @@ Build it in this order. Steps 1 to 3 need no convoy.
 8. **Warm the deputy** last. Profile the four slow seconds first, since cold code and caches are only a guess.
 
 Test `LeaderPlan` as a function: constant load must reach no moves. In the simulator, kill the leader and expect one node to lead all its groups, also without the directory.
+
+## Holding, ending and giving up, as built
+
+Pieces 1 and 3 follow rules 7, 9, 11 and 13 to 22. [The design](../docs/design.md#held-entries-and-recovery) has them in short. This section has the choices that the plan left open, and where the code differs from it.
+
+### Whose share is lacking
+
+Rule 22 needs to know whether a block lacks only shares of groups that are given up. Every share pays for that, and under load a block has up to 300 groups.
+
+| A share carries | Bytes | Verdict |
+| --- | --- | --- |
+| A mask of the roster | 38 to 66 | Exact. But a share is often only one booking's part |
+| Its neighbours in the block | 2 to 4 | Wrong once three in a row are missing: the middle one may be alive |
+| Sums of powers of the positions | 1.25 for each group that may be given up | Exact, but only up to a number that the format fixes |
+| **The count, and the exclusive or of a 64-bit hash of each group** | 9 or 10 | **Chosen** |
+
+A recovery takes the holders out of that digest, and asks whether the rest lies in the span of the given-up groups' hashes. A block that was answered always passes. With no group given up only the count matters, and with one the test is exact, since no two groups have the same hash.
+With *k*, another block passes with a chance of 2^(*k*−64). So the command stops at 16. `ConvoyEndTest` tries 2,000 sets among 520 groups.
+
+### Rule 22 was not enough
+
+[convoy-given-up.pml](../testing/models/convoy-given-up.pml) holds in 6,160,529 states, and catches six planted mistakes. Both holes below were found by reasoning while writing it, and then planted.
+
+- **Groups hear of the order at different times.** One that has not may still take an end from the dead group, or count its shares as lacking, while another leaves it out. The two then end at different blocks.
+  So each group first logs WITHOUT, and takes no such end after that. An end leaves a group out only once every other reports that same set.
+- **With a shard and a collection both given up, a block may have had no other group.** Nobody holds it then, so the run stopped there, and lost later blocks that were answered. My first model hid this, since one living group was in every block.
+  With two or more given up, only a block that somebody holds can end the run. If none does, the end is the highest number, since reports may differ in their marks.
+
+The price is that a transaction which was never answered may survive, though it read something in a dead group that never committed there.
+
+Giving up is an event of the catalog, and every member of that group stays silent once its node has heard. A majority of them that came back before hearing could serve for that long. The order is trusted as `proceed-without` is.
+Nothing undoes it, so a node takes it only for a group that one of its own convoys has awaited for five seconds. The group's rows stay, and `export` never calls its copy complete.
+
+[convoy-spare.pml](../testing/models/convoy-spare.pml) checks rule 21 in 8,855 states. It finds the review's case against the earlier slack of three, and the case that remains with two faults at once. It assumes that the cluster reacts between faults, so it says nothing of how long that takes.
+
+### Where the code differs from the plan
+
+| Plan | Built | Why |
+| --- | --- | --- |
+| Held bytes count as unsaved | They count once they are applied | Saves alone must be able to free all that counts. The leader's rounds in flight bound what is held |
+| Only leaders answer | Any member answers if it has the end | That is committed, so a group with no majority can still free the others |
+| Nothing about a leader that is elected again | It first logs its mark | It may know a mark that no entry has. It holds nothing, so it serves and joins the next convoy, while its followers still hold |
+| No planned move while there is a record, but a lost voter is replaced, and a draining node left after a minute | One rule: a record keeps the voters for a minute | Records go in milliseconds unless a group is dead. Moving is safe, and costs only availability |
+| `ConvoyLog` takes END and FORGET | `ConvoyRecovery` appends them to the term's own log | They change no decision, and must not wait for a role |
+| Questions go through the gateway | `ConvoyEnds` sends its own, again after 50 ms and then ever less often | A gateway waits 0.7 to 2.1 s before it asks again |
+
+A question to a leader that cannot answer yet is kept until it can, so the usual recovery needs no second one.
+
+### Export
+
+A whole file for each possible end would multiply the room that an export needs, and raw held entries would need raw rows to be applied to. So `export` applies each held block in its scratch store, notes which rows that wrote, and adds one line with those and with what is then under way.
+`import` chooses the end, and everything after that sees the file as it is at that end. A shard that holds anything speaks in the collections' files only as the oldest of copies, since the end may change its answers.
+Only a file with a record of a convoy has format 6, so an earlier build still reads the exports of a cluster that formed none. `set-aside` lists a held share like any entry of a log.
+
+### What the tests showed
+
+A node's groups share its log and its packets. So the simulator can now mute one group on a link, and `BlockSplitter` does that just before it strikes the leader. Each run must end with nothing held and no record of a past convoy, and `EqualSaves` compares members at equal marks.
+
+With leaders spread, 120 seeds fused only 1% of their transactions, and showed little. With leaders gathered, 200 seeds had 987 leaders that inherited shares and 328 that discarded one, and found no fault in these pieces.
+One of them failed in the check of erasures, which read nodes that had started from old disks. That has nothing to do with convoys, and the check now leaves those out.
+
+Seventeen mistakes are planted as `convoy-*.patch`, and the scenes and unit tests catch each. Two went unnoticed until they got scenes of their own: a release that starts no save, and the mark that a leader keeps to itself.
+`SeededExportTest` kills real nodes in mid-block, after an upgrade, drops, erasures and range deletes, and imports the exports of three to five of them.
