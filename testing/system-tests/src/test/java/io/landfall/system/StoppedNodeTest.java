@@ -226,7 +226,7 @@ class StoppedNodeTest {
         assertThat(landfall("export", nodes.data(0), orders).err()).contains("may lack later writes");
     }
 
-    private static void forget(Path data, int group) throws IOException {
+    static void forget(Path data, int group) throws IOException {
         try (RocksStore store = RocksStore.open(data.resolve("state"), _ -> {})) {
             store.startImport(group).finish().join();
             store.flush().join();
@@ -319,7 +319,7 @@ class StoppedNodeTest {
         }
     }
 
-    private static boolean holds(Path folder, String text) {
+    static boolean holds(Path folder, String text) {
         return contents(folder).entrySet().stream()
                 .anyMatch(file -> !file.getKey().toString().endsWith(".spare")
                         && file.getValue().contains(text));
