@@ -53,3 +53,7 @@ Accepting any lapse as the last writer would hide an application's write before 
 An exported lapse that was only staged also ended its counter's expiry, in `StagedWrites`.
 
 **Tests.** `KeptExpiryTest`, `ImportExpiriesTest` and `StoppedNodeTest`. `ExpiryRingLoad` sets rings of such keys in the simulator and the torture, and races cancellations against their adds.
+
+**A tester's check.** The deferred expiry counted towards a batch's bytes, so batches ended at other rows and had other names than in 0.3.0. Resuming an import of that build then stopped at "already has the key", and advised `--overwrite`, which would have undone the lapses' adds.
+Now it does not count. So that a batch stays within a transaction's limit, only its first 512 KiB of deferred expiries have their adds. A write to one of the others during the import cancels that expiry, as it did before.
+A lapse is never fused, since its own part touches a timer's row. `ConvoyNeighboursTest` shows that, and that a fused add is still refused.

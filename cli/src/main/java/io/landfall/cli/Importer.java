@@ -35,6 +35,9 @@ import java.util.function.Supplier;
 final class Importer {
     private static final int BATCH_KEYS = 1000;
     private static final int BATCH_BYTES = 256 << 10;
+    /// Beside those, and with them well within a transaction's limit.
+    private static final int DEFERRED_BYTES = 2 * BATCH_BYTES;
+
     private static final int BATCHES_IN_FLIGHT = 32;
     private static final int DIGEST_CHARS = 16;
 
@@ -89,6 +92,7 @@ final class Importer {
         private List<Entry> batch = new ArrayList<>();
         private Map<ByteString, Put> expiries = new HashMap<>();
         private int batchBytes;
+        private int deferredBytes;
         private long batched;
 
         private Target(String collection, String namePrefix, PartMaker parts) {
@@ -115,6 +119,15 @@ final class Importer {
             batchBytes += bytes;
         }
 
+        /// Until every key is loaded, a counter has the longest `ttl`. A lapse's add keeps that, and any other write
+        /// ends it or is refused. It does not move the batch's end, so it has its adds only while they fit.
+        void addCounter(Entry entry, Put expiry) {
+            add(entry);
+            deferredBytes += expiry.getSerializedSize();
+            Put.Builder deferred = deferredBytes <= DEFERRED_BYTES ? expiry.toBuilder() : Put.newBuilder();
+            expiries.put(entry.getKeyBytes(), deferred.setTtl(DEFERRED_TTL).build());
+        }
+
         private void send() {
             if (batch.isEmpty()) {
                 return;
@@ -133,6 +146,7 @@ final class Importer {
             batch = new ArrayList<>();
             expiries = new HashMap<>();
             batchBytes = 0;
+            deferredBytes = 0;
         }
     }
 
@@ -142,12 +156,7 @@ final class Importer {
         return targets.getLast();
     }
 
-    /// What a counter has until every key is loaded. A lapse's add keeps it, and any other write ends it or is refused.
-    static Put deferred(Put expiry) {
-        return expiry.toBuilder().setTtl(DEFERRED_TTL).build();
-    }
-
-    /// Sets the expiries of keys that [#into] has loaded with [#deferred] ones, under the same digest.
+    /// Sets the expiries of keys that [#into] has loaded by [Target#addCounter], under the same digest.
     Target expiriesOf(String collection, String digest) {
         String loader = namePrefix(digest);
         targets.add(new Target(

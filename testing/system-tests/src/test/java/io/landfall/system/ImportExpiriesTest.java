@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -101,6 +102,33 @@ class ImportExpiriesTest {
             cluster.heal();
             var _ = slow.finish().succeeded();
         }
+    }
+
+    /// A batch's name has its rows, so a run of an earlier build is resumed only if they end at the same ones.
+    @Test
+    void theExpiriesOfCountersNeitherEndABatchNorOverfillIt(@TempDir Path to) throws IOException {
+        String add = "{\"collection\":\"ring\",\"key\":\"%s\",\"delta\":\"1\"}";
+        String line = "{\"key\":\"k%04d\",\"int\":\"1\",\"ttl\":\"86400s\",\"onExpiry\":[%s,%s,%s]}";
+        Path ring = export(
+                to,
+                "ring",
+                IntStream.range(0, 1000)
+                        .mapToObj(i -> line.formatted(
+                                i,
+                                add.formatted("k%04d".formatted((i + 1) % 1000)),
+                                add.formatted("a".repeat(700)),
+                                add.formatted("b".repeat(700))))
+                        .toArray(String[]::new));
+
+        landfall("import", ring, "--allow-missing", "--cluster", cluster.addresses(), "--deadline", "90s")
+                .succeeded();
+
+        Entry last = landfall.read("ring", "k0999");
+        assertThat(last.getExpiry().getTtl().getSeconds()).isEqualTo(86_400);
+        assertThat(last.getExpiry().getOnExpiryCount()).isEqualTo(3);
+        String firstBatch = last.getTransaction().replaceAll("ttl-(import-[0-9a-f]+)-.*", "$1-1-1000");
+        assertThat(landfall.fate(firstBatch))
+                .hasValueSatisfying(fate -> assertThat(fate.landed()).isTrue());
     }
 
     /// An earlier release let a put drop a reservation's adds.
