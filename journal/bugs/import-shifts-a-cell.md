@@ -21,3 +21,5 @@ So `2,Smith, Bob,` and curly or single quotes went the same way, and mending the
 
 **Curly quotes.** `2,“Smith, Bob”` under three columns has the right number of cells, so it was loaded split. Taking curly quotes for quotes was weighed, but a spreadsheet saves the text `“Hi”` bare, and that would lose its marks.
 So a bare cell that opens with one and does not close it makes its row bad, as does a plain quote after a space that the library does not skip. A cell in plain quotes may hold anything, which is the way out. Single quotes stay text.
+
+A tester found that this refused good files, such as one with the cells `« Previous` and `» Read more`. Now a later bare cell of the row must have the closing quote. A file of one column keeps the stricter rule, since there the second line of a cell would pass for a row.

@@ -32,13 +32,18 @@ final class CsvRows {
     private static final class UnquotedCells implements FieldModifier {
         private static final CharMatcher QUOTES = CharMatcher.anyOf("\"“”„‟«»");
 
-        /// What is wrong with the latest record, if anything.
-        @Nullable
-        String problem;
+        private @Nullable String problem;
+
+        /// The complaint about a quote that a cell of the latest record leaves open. Text may begin with one, as in
+        /// `« Back`, so it counts only if the rest of the cell can be somewhere else.
+        private @Nullable String unclosed;
 
         @Override
         public String modify(long line, int index, boolean quoted, String cell) {
-            problem = index == 0 ? null : problem;
+            if (index == 0) {
+                problem = null;
+                unclosed = null;
+            }
             if (quoted) {
                 return cell;
             }
@@ -46,15 +51,22 @@ final class CsvRows {
             if (problem == null && text.startsWith("\"")) {
                 problem = "cell " + (index + 1)
                         + " has a no-break or other unusual space before its quote. Remove that space";
-            } else if (problem == null
-                    && !text.isEmpty()
-                    && QUOTES.matches(text.charAt(0))
-                    && QUOTES.countIn(text) % 2 == 1) {
-                problem =
-                        "cell %d opens with the curly quote %s, which does not hold a cell together. Put the cell in plain \"quotes\""
-                                .formatted(index + 1, text.charAt(0));
+            } else if (problem == null && QUOTES.countIn(text) % 2 == 1) {
+                problem = unclosed;
+                if (QUOTES.matches(text.charAt(0))) {
+                    unclosed =
+                            "cell %d opens with the curly quote %s, which does not hold a cell together. Put the cell in plain \"quotes\""
+                                    .formatted(index + 1, text.charAt(0));
+                }
             }
             return text;
+        }
+
+        /// What is wrong with the latest record, if anything. With a single column, the rest of a cell that has two
+        /// lines would pass for a row.
+        @Nullable
+        String problemIn(int columns) {
+            return problem == null && columns == 1 ? unclosed : problem;
         }
     }
 
@@ -137,7 +149,7 @@ final class CsvRows {
             for (CsvRecord cells : records) {
                 last = cells;
                 if (cells.getStartingLineNumber() > headerLine && !isBlank(cells, 0)) {
-                    visitor.accept(new CsvRow(cells, unquoted.problem));
+                    visitor.accept(new CsvRow(cells, unquoted.problemIn(width)));
                 }
             }
         } catch (CsvParseException e) {

@@ -135,6 +135,13 @@ class RowFilesTest {
     }
 
     @Test
+    void aQuoteThatNoLaterCellClosesIsText() throws IOException {
+        for (String text : List.of("« Previous", "» Read more", "”", "“We were going to", "“12\" pipe”")) {
+            assertThat(textOf("key,text,lang\n2," + text + ",“en”\n")).contains(text.replace("\"", "\\\""));
+        }
+    }
+
+    @Test
     void aBrokenFileSaysWhereAndWhy() throws IOException {
         assertThat(dryRun("key,value\na,1\nb,2\na,3\n").getFirst())
                 .matches(".*line 4: the key 'a' is also in .*line 2");
