@@ -51,3 +51,17 @@ The training has no TLS, no HTTP, no backup and no move of a member, so those pa
 
 **A trap.** The launcher named each cache after the output of `ls -l`, which shows a file's time differently once it is six months old, and begins with a count of blocks that depends on the file system.
 An image would have lost its cache on that day. It now lists the jars alone, with their times in seconds.
+
+## A tester's check
+
+| Tried | Found |
+| --- | --- |
+| A cache whose path has a space | `landfall node` did not start at all, since the launcher split its flags at spaces. They now come one to a line |
+| `kill -9` of the start's process group | The five nodes ran on. The trainer now has a session of its own, and it and its caller each clean up after the other |
+| A collector in `JAVA_TOOL_OPTIONS` | By reading, the step that writes the cache still got that variable, and would have failed for good. It now gets the training's environment |
+| Two first starts at once, with the Helm chart's variables and the tarball's layout; Ctrl-C | One training. No process was left, and nothing in `/tmp` or `/dev/shm` |
+| A heap of 256 MiB; the parallel collector; Shenandoah | They start, and map the cache |
+| ZGC; no compact headers | They start without it |
+| `-Xshare:off` | The JVM refuses that beside a cache, and says so. Not mended |
+
+Not tried: a real image or systemd, and a full disk.

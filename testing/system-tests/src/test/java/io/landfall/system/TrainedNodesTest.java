@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.landfall.local.FreePorts;
 import io.landfall.local.LocalCluster;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -26,7 +27,7 @@ class TrainedNodesTest {
     @Test
     void theFirstStartTrainsAndLaterOnesUseTheResultUnlessItIsDamaged() throws IOException {
         Path dir = temp.resolve("cluster");
-        Path cache = temp.resolve("cache");
+        Path cache = temp.resolve("the cache");
         assertThat(landfall(cache, "cluster", "up", "--dir", dir, "--base-port", FreePorts.base())
                         .succeeded()
                         .err())
@@ -42,6 +43,7 @@ class TrainedNodesTest {
                     .noneMatch(line -> line.orElse("").contains(file.resolveSibling("training") + "/"));
 
             landfall(cache, "cluster", "down", "--dir", dir).succeeded();
+            assertThat(landfall(cache, "node", "--help").succeeded().out()).contains("Usage");
             assertThat(landfall(cache, "torture", "--scenario=crashes", "--seconds=10", "--rate=100")
                             .succeeded()
                             .err())
@@ -63,6 +65,24 @@ class TrainedNodesTest {
     }
 
     @Test
+    void aStartWhoseProcessGroupIsKilledLeavesNoNodeOfItsTraining() throws IOException {
+        Path cache = temp.resolve("cache");
+        ProcessBuilder builder = new ProcessBuilder("setsid", Command.LANDFALL, "train");
+        builder.environment().put("LANDFALL_CACHE", cache.toString());
+        Process train = builder.redirectError(Redirect.DISCARD)
+                .redirectOutput(Redirect.DISCARD)
+                .start();
+        try {
+            Await.until("the training's nodes run", () -> nodesIn(cache) == 5);
+        } finally {
+            Command.run(Map.of(), "sh", "-c", "kill -s KILL -- -" + train.pid()).succeeded();
+        }
+
+        Await.until("they have ended", () -> nodesIn(cache) == 0);
+        Await.until("their trainer has ended", () -> commandLines().noneMatch(line -> line.contains(cache.toString())));
+    }
+
+    @Test
     void helpAndWrongOptionsWaitForNoTraining() {
         Path cache = temp.resolve("cache");
         assertThat(landfall(cache, "node", "--help").succeeded().err()).isEmpty();
@@ -78,6 +98,16 @@ class TrainedNodesTest {
         NodeLogs.collectAndDestroy(LocalCluster.open(dir));
 
         assertThat(up.succeeded().err()).contains("could not be trained", "LANDFALL_CACHE");
+    }
+
+    private static long nodesIn(Path cache) {
+        return commandLines()
+                .filter(line -> line.contains(cache.toString()) && line.contains("/training/"))
+                .count();
+    }
+
+    private static Stream<String> commandLines() {
+        return ProcessHandle.allProcesses().flatMap(process -> process.info().commandLine().stream());
     }
 
     private static Path onlyLargeFileIn(Path cache) throws IOException {

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /// Makes one of the JDK's ahead-of-time caches, from a recording of a JVM at work.
@@ -24,9 +25,14 @@ import java.util.stream.Stream;
 ///
 /// @param file in a folder of its own. The launcher names it after the JDK and the jars, since it fits no others
 /// @param flags of the JVM that is recorded
-public record AotCache(Path file, List<String> flags) {
+/// @param passesOn which variables of the environment its JVMs get
+public record AotCache(Path file, List<String> flags, Predicate<String> passesOn) {
     private static final Duration LONGEST_STEP = Duration.ofMinutes(3);
     private static final Duration LONGEST_EXIT = Duration.ofSeconds(20);
+
+    public AotCache(Path file, List<String> flags) {
+        this(file, flags, _ -> true);
+    }
 
     public interface Training {
         /// Runs a JVM with the flags of [#recordingTo], and returns once that has written the file.
@@ -81,10 +87,11 @@ public record AotCache(Path file, List<String> flags) {
 
     public ProcessBuilder java(List<String> more) {
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-        return new ProcessBuilder(Stream.of(List.of(java, "-Xlog:disable"), flags, more)
-                        .flatMap(List::stream)
-                        .toList())
-                .redirectError(Redirect.DISCARD);
+        ProcessBuilder builder = new ProcessBuilder(Stream.of(List.of(java, "-Xlog:disable"), flags, more)
+                .flatMap(List::stream)
+                .toList());
+        builder.environment().keySet().removeIf(passesOn.negate());
+        return builder.redirectError(Redirect.DISCARD);
     }
 
     /// The property makes a node end by an ordinary exit, which is when the JVM writes its recording.

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /// The ahead-of-time cache of a node, which holds the profiles of a [NodeTraining].
 ///
@@ -57,7 +58,7 @@ public final class NodeCache {
     /// Makes the cache unless it exists, and returns its file.
     public static Path make() throws IOException, InterruptedException {
         Path file = file().orElseThrow(() -> new IOException("only the landfall script can name the cache"));
-        AotCache cache = new AotCache(file, NodeTraining.recordedFlags());
+        AotCache cache = new AotCache(file, NodeTraining.recordedFlags(), PASSED_ON::contains);
         cache.makeOnce(
                 "landfall: training this build for failures. This is done once, and takes about a minute.",
                 recording -> train(cache, recording));
@@ -69,12 +70,15 @@ public final class NodeCache {
 
     private static void train(AotCache cache, Path recording) throws IOException, InterruptedException {
         Path log = requireNonNull(recording.getParent()).resolve("training.log");
-        ProcessBuilder builder = new AotCache(cache.file(), NodeTraining.SMALL_JVM)
+        ProcessBuilder builder = new AotCache(cache.file(), NodeTraining.SMALL_JVM, cache.passesOn())
                 .java(List.of(NodeTraining.class.getName(), recording.toString()))
                 .redirectOutput(Redirect.to(log.toFile()))
                 .redirectErrorStream(true);
-        builder.environment().keySet().retainAll(PASSED_ON);
+        // Whichever of the two processes is killed, the other ends the training's nodes.
+        builder.command(Stream.concat(NodeProcesses.inASessionOfItsOwn().stream(), builder.command().stream())
+                .toList());
         if (builder.start().waitFor() != 0) {
+            NodeTraining.destroyLeftovers(recording);
             Files.createFile(cache.file());
             throw new IOException("see " + log + ", and delete " + cache.file() + " to try again");
         }

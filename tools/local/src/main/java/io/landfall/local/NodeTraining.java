@@ -25,12 +25,19 @@ public final class NodeTraining {
     private final LocalSettings settings;
 
     private NodeTraining(Path dir) {
-        // The nodes of a training that was killed outright are still running.
-        if (LocalCluster.exists(dir)) {
-            LocalCluster.open(dir).destroy();
-        }
         settings = LocalSettings.of(5, FreePorts.base()).withLedgerShards(10).withNodeOptions("--share-cores");
         cluster = LocalCluster.create(dir, settings);
+    }
+
+    /// The nodes of a training that was killed outright are still running.
+    static void destroyLeftovers(Path recording) {
+        if (LocalCluster.exists(folderOf(recording))) {
+            LocalCluster.open(folderOf(recording)).destroy();
+        }
+    }
+
+    private static Path folderOf(Path recording) {
+        return recording.resolveSibling("training");
     }
 
     static List<String> recordedFlags() {
@@ -40,7 +47,8 @@ public final class NodeTraining {
     /// @param args the recording to write
     public static void main(String[] args) throws IOException, InterruptedException {
         Path recording = Path.of(args[0]);
-        NodeTraining training = new NodeTraining(recording.resolveSibling("training"));
+        destroyLeftovers(recording);
+        NodeTraining training = new NodeTraining(folderOf(recording));
         Runtime.getRuntime().addShutdownHook(new Thread(training::end));
         Thread.ofPlatform().daemon().start(NodeTraining::exitWithTheCaller);
         training.record(recording);
