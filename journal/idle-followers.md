@@ -17,3 +17,6 @@ That is within seconds of their start, so much of it is the compilers. The targe
 
 **What it does not mend.** A gateway that is no member of the group does not hear that its leader is gone. It still polls twice a second, or news would be late by 5 s after each failure.
 And a request that a member's link loses now delays a change by up to 5.7 s, where it was 0.7.
+
+**A tester's check.** With a deadline under 2.8 s that resend came too late, so a page failed where it used to succeed. The gateway now keeps room for one before the deadline.
+Fused commits and lapses end a wait at once (`ConvoyNeighboursTest`). A restore and mixed builds were only read.

@@ -94,6 +94,20 @@ class IdleFollowersTest {
         assertThat(changes.getFirst().getChanges().getChangesList()).hasSize(1);
     }
 
+    @Test
+    void aLostRequestIsSentAgainWithinAShortDeadline() {
+        Host follower = follower();
+        world.wires().cut(follower.id(), leader());
+        List<Answer> changes = send(follower, changes(5), 2_000);
+        world.runFor(Duration.ofMillis(50));
+        world.wires().heal();
+
+        write();
+        world.runFor(Duration.ofSeconds(2));
+
+        assertThat(changes.getFirst().getChanges().getChangesList()).hasSize(1);
+    }
+
     private void write() {
         Transaction.Builder put = Transaction.newBuilder().setId("booking");
         put.addPartsBuilder()
