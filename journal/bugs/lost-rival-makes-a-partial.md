@@ -65,6 +65,9 @@ The loss is true before it is recorded, since every part is final and none wrote
 
 **Tests.** `LostRivalTest` keeps the news from the collection until the rival's name is older than the retention, and `CoordinatorTest` changes the coordinator meanwhile.
 
+**A tester's check.** The wait breaks no promise: it needs a COMMIT to have been sent, and the manual says that such a transaction stays pending while one of its groups has no majority. A dropped collection still answers, and is not removed while the ticket is open (`LostRivalTest`).
+By reading, one that is given up never answers, so that loss stays pending like any other transaction that was committing there.
+
 ## A ring under two coordinators
 
 A tester found by reading that a part remembered a FINISH for *any* later request. Suppose that a successor's INQUIRE finds a write only staged, and a deposed coordinator's COMMIT then lands it, and its FINISH reaches the contested part.

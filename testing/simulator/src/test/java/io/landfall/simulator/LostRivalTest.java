@@ -63,6 +63,24 @@ class LostRivalTest {
         assertThat(outcome("booking")).isEqualTo(Outcome.Kind.COMMITTED);
     }
 
+    /// The rival's other part is dropped, and its collection does not answer the word of the loss until later.
+    @Test
+    void aCollectionThatIsDroppedMeanwhileStillAnswersForItsCheck() {
+        stallCommits("other");
+        submit("rival", "hold { seconds: 1 } " + check("lanes") + write("other"));
+        submit("third", "hold { seconds: 60 } " + write("other"));
+        scene.setFaults("stalls { collection: 'lanes' step: INQUIRE }");
+        scene.pass(5);
+        assertThat(scene.call("drop_collection { name: 'lanes' }").hasFailure()).isFalse();
+        scene.pass(30);
+        assertThat(outcome("rival")).isEqualTo(Outcome.Kind.PENDING);
+
+        scene.setFaults("step_down: true");
+        scene.pass(5);
+
+        assertThat(outcome("rival")).isEqualTo(Outcome.Kind.LOST);
+    }
+
     @Test
     void itIsPartialIfThatRivalLands() {
         contestTheBooking();
