@@ -34,3 +34,6 @@ An empty node has the list from its folder, so the fifth row above is closed. Th
 **Left.** Clients do not read the list, so the last row stands: the holder must also answer at an address that a client dials. The command and the manual say so. Nothing shows in one place which nodes have the list; each logs it.
 
 **Tests.** `AuthorityTest`, `PeerTlsTest` and `RenewalTest`.
+
+**A tester's check,** on five real nodes, four of which shared a wildcard certificate. The fifth was cut off when it was revoked, and came back with a new certificate. Writes went on at each step of the manual's change of the shared one.
+The new folder already has the list, which the manual did not say. Each of the tests failed with the check of a handshake, or the closing of connections, taken out, but `RenewalTest` was not run so.
