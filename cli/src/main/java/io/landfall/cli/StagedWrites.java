@@ -103,7 +103,7 @@ final class StagedWrites implements Consumer<ExportedKey> {
         }
         if (write.action.hasAdd()) {
             entry.setInt(before.getInt() + write.action.getAdd().getDelta());
-            if (write.staged.isLapse()) {
+            if (write.staged.belongsToALapse()) {
                 return new ExportedKey(entry.build(), stored.expiry());
             }
         }

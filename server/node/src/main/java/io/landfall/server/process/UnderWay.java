@@ -49,7 +49,8 @@ public sealed interface UnderWay {
             return TransactionId.parse(Bytes.of(id));
         }
 
-        public boolean isLapse() {
+        /// Not named like a getter, which an export would write as one more field.
+        public boolean belongsToALapse() {
             return LapseNames.homeOf(Bytes.of(id)).isPresent();
         }
     }
