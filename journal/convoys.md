@@ -1,6 +1,6 @@
 # Convoys: committing a booking in one round
 
-**Status: modelled, and not built.** This entry has the design and [the plan](#the-build-plan). Nothing in the product uses it yet.
+**Status: built, and off unless nodes run with `--convoys`.** This entry has the design and [the plan](#the-build-plan). [Blocks and fusing, as built](#blocks-and-fusing-as-built) says where the code differs, and what it gains.
 
 A *convoy* is a set of groups that one node leads. That node checks a booking in memory, each group logs its share in its own Raft log, and
 the booking is answered when all those entries have committed. That is one round and one fsync in place of two.
@@ -470,3 +470,60 @@ One of them failed in the check of erasures, which read nodes that had started f
 
 Seventeen mistakes are planted as `convoy-*.patch`, and the scenes and unit tests catch each. Two went unnoticed until they got scenes of their own: a release that starts no save, and the mark that a leader keeps to itself.
 `SeededExportTest` kills real nodes in mid-block, after an upgrade, drops, erasures and range deletes, and imports the exports of three to five of them.
+
+## Blocks and fusing, as built
+
+The loops' machinery is in `server.convoy`, and starts at `RunningConvoy`. The rules are in `FusedTransaction` and `JointParts`.
+
+| The plan | What was built, and why |
+| --- | --- |
+| All of it in `core.runtime` | Only the interfaces are. The first version was there, and `ArchitectureTest` refused its atomics, since the protocol knows no threads. Moving it also removed an adapter for loops |
+| The planner calls `form` and `drain` | A node forms a convoy by itself, of what it leads. A handover asks `hasFragileWork`, and that drains it. So the planner only says who leads |
+| Load all parts before any reserves | Not built. It would cost every booking two more hops between threads. A joint is released after 100 ms if a store or a cut holds it up |
+| Release any joint that is not listed within 100 ms | Built first, and wrong. On a starved machine over 1,200 joints timed out around one change of leader, and took the costlier way. That frees no key sooner, since the release waits in the same queues |
+| An older waiter hinders a joint | The claims of the last pass stand between passes, so this needed no code. `LockManager.judge` is the one verdict for both ways |
+| A joint falls back at once | Its PENDs wait until its keys are free, or it would be its own rival |
+| Back off, and leave out the group that failed | One mechanism: that group rests for 1 s, and twice as long each time, up to 128 s |
+| Newcomers at most every 10 s | Every 3 s, or at once if they would add a quarter |
+
+Rule 21 is read for each group: four of its voters must keep up, and they need not be the same four in all.
+
+### What it gains
+
+One run for each row, with five nodes and the generator on a 32-core EPYC, fsync on, and every answer checked. The waits are the median second's p50/p99 in ms. Steal is in cores, and differs so much that only large gaps count.
+Both builds were from before the credits of admission.
+
+| Offered a second | Way | Carried | Wait | Cores of the busiest node, and of all five | Steal |
+| --- | --- | --- | --- | --- | --- |
+| 30,000 | Two rounds | 29,900 in one stretch, but a fifth was shed over the run | 23/33 | 2.0, 9.5 | 3.7 |
+| 30,000 | Fused | 30,100 | **5.3/12.5** | 4.6, 8.7 | 1.6 |
+| 60,000 | Two rounds | 50,000 | overloaded | 2.9, 13.8 | 4.5 |
+| 60,000 | Fused | **40,000** | overloaded | 3.5, 7.0 | 0.4 |
+| 90,000 | Two rounds | 2.91 of 2.92 million | 496 at the median | 4.1, 19.8 | 0 |
+| 90,000 | Fused | 2.43 of 4.81 million | overloaded | | 0 |
+
+At 30,000 a second 1,606,000 transactions were fused. The 300 that were not are as many as loaded its keys.
+
+**Fusing did not reach 60,000 a second.** At its ceiling the leader's four loops were about 53% busy, no thread of a node was full, and the generator had about one core. So the likely limit is the client's one stream, which now carries every call.
+The prototype ran with four. That is a guess until it is measured with `--streams 4`. The loops took 53 µs a booking, so four of them would be full at about 75,000 a second.
+
+The fused run at 30,000 also had one stall of 7 s, in which all five nodes used little CPU. Nothing was lost, no transaction took two rounds for it, and it is unexplained. 5,000 a second was not measured.
+
+### What failed: spacing the blocks
+
+A share costs five members an entry however little it holds, so I expected larger blocks to relieve the leader. The least gap between blocks was changed every 7 s within the run at 30,000.
+
+| Gap | Wait | Each loop's share of a core | The four followers, in cores |
+| --- | --- | --- | --- |
+| None | 5.3/12.5 | 66% | 4.1 |
+| 1 ms | 6.8/15.4 | 64% | 3.2 |
+| 2 ms | 8.9/17.9 | 64% | 3.4 |
+| 4 ms | 12.0/24.4 | 62% | 3.0 |
+
+The loops gain almost nothing, and the ceiling did not rise. Only the followers save, and they have room. So a block closes as soon as the last is written, and the gap was removed.
+
+### How it is tested
+
+`JointPartsTest` and `FusedTransactionTest` step each rule by hand, and `ConvoyTest` plays whole nodes. The planted bugs `convoy-*` follow the flags of the models of loops and cuts.
+With the simulator's usual faults and clients, only 180 of 3,428 commits were fused, since its keys are contended and a convoy needs four sound nodes. So seeds with convoys have *flocks* of bookings that seldom meet, and `ConvoyAmbushes` waits for a running convoy before it strikes.
+No seed has yet ended a convoy between a joint's listing and its row. Only `FusedTransactionTest` reaches that.
