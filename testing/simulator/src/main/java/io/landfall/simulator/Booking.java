@@ -75,6 +75,12 @@ final class Booking {
             Shape.CHECKS_ALONE,
             Shape.ADD);
 
+    /// All that a joint may have.
+    private static final List<Shape> FLOCKING_SHAPES =
+            SHAPES.stream().filter(shape -> shape != Shape.WHOLE_COLLECTION).toList();
+
+    private static final int FLOCKING_KEYS = 3;
+
     private final World world;
     private final Plan plan;
     private final Calls calls;
@@ -88,6 +94,7 @@ final class Booking {
     private boolean racing;
     private boolean queueing;
     private List<Shape> shapes = SHAPES;
+    private int keys;
     private int attempts;
     private int firstAttempt = 1;
 
@@ -99,6 +106,7 @@ final class Booking {
         this.name = name;
         this.sinceMicros = EPOCH_MICROS + world.nowNanos() / 1000;
         this.done = done;
+        keys = plan.keys();
         callId = world.chance(0.8) ? world.random().nextInt() : 0;
         fingerprint = world.chance(0.5) ? "request of " + name : "";
         List<String> all = new ArrayList<>(workload.collections());
@@ -132,6 +140,13 @@ final class Booking {
     Booking pilingOn(List<String> contested) {
         queueingFor(contested);
         shapes = PILING_SHAPES;
+        return this;
+    }
+
+    /// Has it choose among a few more keys than the others do.
+    Booking flocking() {
+        shapes = FLOCKING_SHAPES;
+        keys += FLOCKING_KEYS;
         return this;
     }
 
@@ -179,7 +194,7 @@ final class Booking {
         String key = racing || queueing
                 ? "stock/0"
                 : (adds ^ world.chance(0.1) ? "stock/" : "order/")
-                        + world.random().nextInt(plan.keys());
+                        + world.random().nextInt(keys);
         if (shape == Shape.CHECK_ONE_WRITE_ANOTHER) {
             part.addActions(write("own/" + name, id));
         } else if (shape != Shape.CHECKS_ALONE) {

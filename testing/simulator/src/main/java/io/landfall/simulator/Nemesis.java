@@ -69,6 +69,18 @@ final class Nemesis {
         }
     }
 
+    /// Runs the world for a while. Call before [#start], whose faults leave few convoys running.
+    void ambushConvoys() {
+        if (!plan.faults().isEmpty()) {
+            new ConvoyAmbushes(world, cluster, workload, diary, (fault, host) -> {
+                        if (drawing) {
+                            strike(fault, host);
+                        }
+                    })
+                    .play();
+        }
+    }
+
     /// In a large cluster many nodes hold nothing, so most faults strike a member of some group.
     private Host pickHost() {
         List<Host> voters = world.chance(0.8) ? groupAmbushes.votersOfSomeGroup() : List.of();

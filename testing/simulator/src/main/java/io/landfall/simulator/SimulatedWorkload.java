@@ -146,6 +146,19 @@ final class SimulatedWorkload {
         }
     }
 
+    /// Starts bookings that follow each other closely on the same keys, but seldom meet, so that most can be fused and
+    /// one block rests on another.
+    void flock() {
+        withEachBurst.run();
+        for (int i = collections.isEmpty() ? 0 : 8; i > 0; i--) {
+            world.after(
+                    world.random().nextLong(40_000_000),
+                    () -> new Booking(world, plan, calls, this, nextName(), () -> {})
+                            .flocking()
+                            .attempt());
+        }
+    }
+
     /// A repair is booked like any other name, and may be partial in its turn.
     void repair(String name) {
         if (transacts && world.chance(0.3)) {

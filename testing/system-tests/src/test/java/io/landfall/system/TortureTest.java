@@ -16,6 +16,11 @@ class TortureTest {
     }
 
     @Test
+    void aConvoyEndsWholeWhateverBefallsItsLeader() throws IOException {
+        Tortures.survive(Scenario.CONVOYS);
+    }
+
+    @Test
     void aBackupGoesOnThroughFaultsAndItsRestoreKeepsEveryName() throws IOException {
         Tortures.survive(Scenario.BACKUPS, Duration.ofSeconds(10));
     }

@@ -19,6 +19,8 @@ public enum Scenario {
     BACKUPS,
     /// The same, beside keys that expire and the other loads that judge themselves.
     SIDE_LOADS,
+    /// The leader of a running convoy is struck again and again, beside all that [#BACKUPS] reads and restores.
+    CONVOYS,
     /// Kills alone, which must make no partial at the default hold.
     CRASHES,
     /// Spoiled files, together with the network's faults.
@@ -67,7 +69,11 @@ public enum Scenario {
     }
 
     String[] nodeOptions() {
-        return this == RESIZING ? new String[] {"--replace-after", "5"} : new String[0];
+        return switch (this) {
+            case RESIZING -> new String[] {"--replace-after", "5"};
+            case CONVOYS -> BothWays.NODE_OPTIONS.toArray(String[]::new);
+            default -> new String[0];
+        };
     }
 
     /// Before any node starts.
@@ -97,6 +103,14 @@ public enum Scenario {
                                     .toList());
                 }
             }
+            case CONVOYS -> {
+                try (var ways = new BothWays(run);
+                        var _ = new Backups(run, nodes)) {
+                    ConvoyFaults faults = new ConvoyFaults(run, nodes, ways, run.splitRandom());
+                    faults.awaitFusing();
+                    deal(run, _ -> faults.all());
+                }
+            }
             case SIDE_LOADS -> {
                 SideLoads loads = new SideLoads(run);
                 try (var _ = loads.start()) {
@@ -124,7 +138,7 @@ public enum Scenario {
 
     /// Does the harm from which a cluster need not recover, once the history holds its whole final state.
     void playAfterCensus(Run run, Nodes nodes) throws IOException {
-        if (this == BACKUPS) {
+        if (this == BACKUPS || this == CONVOYS) {
             Backups.restoreACut(run, nodes);
         }
         if (this == DISASTERS

@@ -110,9 +110,10 @@ final class FusedTransaction implements Joint.Owner, CutGate.Awaited {
         }
     }
 
-    /// Its parts that have passed hold keys that nothing revokes, so it may not wait long for the others.
-    void giveUpUnlessListed() {
-        if (phase == Phase.CHECKING || phase == Phase.PASSED) {
+    /// Its parts that have passed hold keys that nothing revokes, so it may not wait long for a store or a cut. One
+    /// that only waits for busy loops stays, since two rounds would make them busier and free its keys no sooner.
+    void giveUpIfHeldUp() {
+        if (phase == Phase.PASSED || (phase == Phase.CHECKING && joint.isLoading())) {
             context.mark(Metric.JOINT_TIMED_OUT);
             fallBack();
         }

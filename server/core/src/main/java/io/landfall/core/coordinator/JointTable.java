@@ -88,7 +88,7 @@ final class JointTable {
         long longestNanos = context.patienceNanos(LONGEST_UNLISTED_NANOS);
         oldestFirst()
                 .takeWhile(joint -> now - joint.startNanos() >= longestNanos)
-                .forEach(FusedTransaction::giveUpUnlessListed);
+                .forEach(FusedTransaction::giveUpIfHeldUp);
         return !byName.isEmpty();
     }
 }

@@ -18,6 +18,9 @@ public interface Joint {
         void record(List<TransactionOutcome.Share> committedParts);
     }
 
+    /// Whether one of its parts waits for its collection's store.
+    boolean isLoading();
+
     /// Decides to commit it. False if the convoy takes no more.
     boolean list();
 

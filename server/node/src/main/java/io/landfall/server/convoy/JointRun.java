@@ -7,6 +7,7 @@ import io.landfall.core.model.TransactionHeader;
 import io.landfall.core.model.TransactionOutcome;
 import io.landfall.core.runtime.Joint;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -71,6 +72,11 @@ final class JointRun implements Joint, Runnable {
     @Override
     public void run() {
         owner.checked(!isHindered);
+    }
+
+    @Override
+    public boolean isLoading() {
+        return Arrays.stream(parts).anyMatch(PartRun::isLoading);
     }
 
     @Override

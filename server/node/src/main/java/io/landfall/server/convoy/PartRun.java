@@ -13,6 +13,8 @@ final class PartRun implements JointPart, Runnable {
     private final JointRun joint;
     private final byte[] body;
     private @Nullable Claim claim;
+    private boolean isChecked;
+    private volatile boolean isLoading;
 
     PartRun(JointRun joint, ConvoyMember collection, byte[] body) {
         this.joint = joint;
@@ -41,11 +43,23 @@ final class PartRun implements JointPart, Runnable {
             checked(false);
         } else {
             claim = collection.runner().check(this);
+            if (!isChecked) {
+                isLoading = true;
+            }
         }
+    }
+
+    /// Any loop may call.
+    boolean isLoading() {
+        return isLoading;
     }
 
     @Override
     public void checked(boolean passed) {
+        isChecked = true;
+        if (isLoading) {
+            isLoading = false;
+        }
         joint.partChecked(this, passed);
     }
 
