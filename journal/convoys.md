@@ -526,4 +526,6 @@ The loops gain almost nothing, and the ceiling did not rise. Only the followers 
 
 `JointPartsTest` and `FusedTransactionTest` step each rule by hand, and `ConvoyTest` plays whole nodes. The planted bugs `convoy-*` follow the flags of the models of loops and cuts.
 With the simulator's usual faults and clients, only 180 of 3,428 commits were fused, since its keys are contended and a convoy needs four sound nodes. So seeds with convoys have *flocks* of bookings that seldom meet, and `ConvoyAmbushes` waits for a running convoy before it strikes.
+The seeds that mix everything form no convoys yet. With them, one of the first 16 failed, 950000000002 of that build: an erasure had not ended a minute after the healing, in a cluster that had grown to eleven nodes.
+It was still advancing, and waited 1 to 46 s at each node for the log to be trimmed. Whether convoys slow that trimming is not known.
 No seed has yet ended a convoy between a joint's listing and its row. Only `FusedTransactionTest` reaches that.
