@@ -25,7 +25,11 @@ record ConvoyAdvice(Health health) {
                             + " removed after a drop.")
                     .formatted(StatusReport.some(awaited()));
         }
-        return givenUp().isEmpty() ? text : text + "\nGiven up for good: " + StatusReport.some(givenUp()) + ".";
+        if (!givenUp().isEmpty()) {
+            text += "\nGiven up for good: " + StatusReport.some(givenUp())
+                    + ". Calls that need it fail, and no backup can finish: move to a new cluster when you can.";
+        }
+        return text;
     }
 
     /// Adds nothing while no convoy has had to wait.
