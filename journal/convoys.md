@@ -470,6 +470,7 @@ One of them failed in the check of erasures, which read nodes that had started f
 
 Seventeen mistakes are planted as `convoy-*.patch`, and the scenes and unit tests catch each. Two went unnoticed until they got scenes of their own: a release that starts no save, and the mark that a leader keeps to itself.
 `SeededExportTest` kills real nodes in mid-block, after an upgrade, drops, erasures and range deletes, and imports the exports of three to five of them.
+Its first seed still passed in one run with an import that lands no held block, and I have not found out why. It requires only that some file holds a block, and that file may not be the best copy. So only `ExportedConvoysTest`, on files made by hand, is known to cover that choice.
 
 ## Blocks and fusing, as built
 
