@@ -1,11 +1,11 @@
 package io.landfall.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Status;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
+import io.landfall.api.ChangesRequest;
 import io.landfall.api.Check;
 import io.landfall.api.Outcome;
 import io.landfall.api.Put;
@@ -17,6 +17,7 @@ import io.landfall.server.budget.ClientIds;
 import io.landfall.server.budget.Requester;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -181,17 +182,10 @@ class OverloadSceneTest {
                 .isEqualTo(Status.Code.NOT_FOUND.value());
     }
 
-    @Test
-    void aModestTenantIsServedBesideOneThatFloods() {
-        assertThat(modestWaitBeside(Kind.BLIND)).isLessThan(Duration.ofSeconds(1));
-    }
-
-    /// See "A flood of calls that claim to have begun" among the known issues.
-    @Test
-    void knownIssueItWaitsForSecondsBesideOneThatClaimsToHaveBegun() {
-        Duration wait = modestWaitBeside(Kind.CLAIMS_TO_HAVE_BEGUN);
-        assertThatThrownBy(() -> assertThat(wait).isLessThan(Duration.ofSeconds(1)))
-                .isInstanceOf(AssertionError.class);
+    @ParameterizedTest
+    @EnumSource(names = {"BLIND", "CLAIMS_TO_HAVE_BEGUN"})
+    void aModestTenantIsServedBesideOneThatFloods(Kind kind) {
+        assertThat(modestWaitBeside(kind)).isLessThan(Duration.ofSeconds(1));
     }
 
     /// Requires that all its bookings commit, and that the cluster stays near its ceiling.
@@ -210,6 +204,25 @@ class OverloadSceneTest {
         assertThat(modest.ended).allMatch(Booking::committed);
         // What a calm node lets in at first is seconds of work for these.
         return modest.slowestInAHundredSince(sinceNanos + 3 * SECOND);
+    }
+
+    @Test
+    void anIdleNodeRefusesNoneOfThousandsOfLongPolls() {
+        scene = new Scene(Plans.idle(5, COLLECTIONS));
+        var poll = ChangesRequest.newBuilder().setCollection("c0");
+        poll.getWaitBuilder().setSeconds(2);
+        List<Call> polls = Collections.nCopies(
+                4_000,
+                Call.newBuilder().setChanges(poll).setDeadlineMillis(10_000).build());
+        List<Answer> answers = new ArrayList<>();
+        Host host = scene.cluster.host(0);
+        Requester followers = new Requester(ClientIds.of("app", 1));
+        host.machine
+                .process()
+                .after(0, () -> host.nodeService().runnerFor(followers).call(polls, answers::add));
+        scene.pass(4);
+
+        assertThat(answers.stream().filter(Answer::hasChanges).count()).isEqualTo(polls.size());
     }
 
     /// Ten seconds of those calls are several times all the nodes' credits.

@@ -15,6 +15,9 @@ final class LongPollBudget {
         this.exchange = exchange;
         long mostNanos = (exchange.deadlineNanos - exchange.startNanos) * 3 / 4;
         endNanos = exchange.startNanos + Math.min(MILLISECONDS.toNanos(askedMillis), mostNanos);
+        if (askedMillis > 0) {
+            exchange.parks();
+        }
     }
 
     /// How long to ask a leader to wait. 0 once it is over.

@@ -21,10 +21,10 @@ final class CreditPool {
     /// The size at first, and after a calm.
     static final int FIRST_SIZE = 256;
 
-    static final int LEAST_SIZE = 32;
+    static final int LEAST_SIZE = 24;
 
     /// A little more than the least size, which work that has begun overshoots.
-    private static final int IDLE_CREDITS = 40;
+    private static final int IDLE_CREDITS = 30;
 
     /// The read that begins a transaction keeps its credit for this long after its answer. Its submit is open by
     /// then, though perhaps at another node.
@@ -54,22 +54,54 @@ final class CreditPool {
 
     /// The credits that were taken at about one time, and so lapse together.
     static final class Batch {
+        private final Batches among;
         private final long sinceNanos;
         private int credits;
         private boolean lapsed;
 
-        private Batch(long sinceNanos) {
+        private Batch(Batches among, long sinceNanos) {
+            this.among = among;
             this.sinceNanos = sinceNanos;
+        }
+    }
+
+    /// Credits that lapse after the same time.
+    private static final class Batches {
+        private final Deque<Batch> inOrder = new ArrayDeque<>();
+
+        /// Those that have neither lapsed nor been given back.
+        int credits;
+
+        Batch take(int more, long nowNanos) {
+            Batch batch = inOrder.peekLast();
+            if (batch == null || nowNanos - batch.sinceNanos >= BATCH_NANOS) {
+                batch = new Batch(this, nowNanos);
+                inOrder.add(batch);
+            }
+            batch.credits += more;
+            credits += more;
+            return batch;
+        }
+
+        void lapse(long untilNanos) {
+            while (!inOrder.isEmpty() && inOrder.getFirst().sinceNanos - untilNanos <= 0) {
+                Batch batch = inOrder.remove();
+                batch.lapsed = true;
+                credits -= batch.credits;
+            }
         }
     }
 
     private final int mostSize;
     private final int usualSize;
     private final DoubleSupplier spareCores;
-    private final Deque<Batch> leases = new ArrayDeque<>();
-    private final Deque<Batch> loans = new ArrayDeque<>();
+    private final Batches leases = new Batches();
+    private final Batches loans = new Batches();
+
+    /// For modest tenants, when the pool has no room. They are counted apart, so that neither shuts the other out.
+    private final Batches reserve = new Batches();
+
     private int size;
-    private int used;
     private long leaseNanos = SHORTEST_LEASE_NANOS;
     private long periodNanos = REVIEW_NANOS;
 
@@ -106,27 +138,31 @@ final class CreditPool {
     }
 
     boolean hasRoom(boolean goesFirst) {
-        return used < (goesFirst ? OVERDRAFT * size : size);
+        return used() < (goesFirst ? OVERDRAFT * size : size);
     }
 
-    /// For modest tenants. After a cut, another tenant's calls may fill the overdraft for seconds.
+    private int used() {
+        return leases.credits + loans.credits;
+    }
+
     boolean hasReserve() {
-        return used < (OVERDRAFT + 1) * Math.min(mostSize, Math.max(size, FIRST_SIZE));
+        return reserve.credits < Math.min(mostSize, Math.max(size, FIRST_SIZE));
     }
 
     /// Whether it holds too little to be the cause of a delay.
     boolean isIdle() {
-        return used <= IDLE_CREDITS + lent();
+        return used() + reserve.credits <= IDLE_CREDITS + lent();
     }
 
+    /// Takes them from the reserve if even the overdraft is full.
     Batch take(int credits, long nowNanos) {
-        return take(credits, leases, nowNanos);
+        return take(credits, hasRoom(true) ? leases : reserve, nowNanos);
     }
 
     /// @param loan whether they stay in use for [#LOAN_NANOS]
     void giveBack(Batch batch, int credits, boolean loan, long nowNanos) {
         batch.credits -= credits;
-        used -= batch.lapsed ? 0 : credits;
+        batch.among.credits -= batch.lapsed ? 0 : credits;
         if (loan) {
             lentLately += credits;
             var _ = take(credits, loans, nowNanos);
@@ -135,15 +171,9 @@ final class CreditPool {
         }
     }
 
-    private Batch take(int credits, Deque<Batch> batches, long nowNanos) {
-        Batch batch = batches.peekLast();
-        if (batch == null || nowNanos - batch.sinceNanos >= BATCH_NANOS) {
-            batch = new Batch(nowNanos);
-            batches.add(batch);
-        }
-        batch.credits += credits;
-        used += credits;
-        peak = Math.max(peak, used);
+    private Batch take(int credits, Batches batches, long nowNanos) {
+        Batch batch = batches.take(credits, nowNanos);
+        peak = Math.max(peak, used());
         return batch;
     }
 
@@ -156,18 +186,11 @@ final class CreditPool {
     }
 
     void advance(long nowNanos) {
-        lapse(loans, nowNanos - LOAN_NANOS);
-        lapse(leases, nowNanos - leaseNanos);
+        loans.lapse(nowNanos - LOAN_NANOS);
+        leases.lapse(nowNanos - leaseNanos);
+        reserve.lapse(nowNanos - leaseNanos);
         if (nowNanos - reviewedNanos >= periodNanos) {
             review(nowNanos);
-        }
-    }
-
-    private void lapse(Deque<Batch> batches, long untilNanos) {
-        while (!batches.isEmpty() && batches.getFirst().sinceNanos - untilNanos <= 0) {
-            Batch batch = batches.remove();
-            batch.lapsed = true;
-            used -= batch.credits;
         }
     }
 
@@ -177,19 +200,17 @@ final class CreditPool {
         answeredLately *= fading;
         lentLately *= fading;
         double next = size;
+        // It falls slowly. Answers come in bursts, and a few that went round a queue would let all in it lapse.
+        leaseNanos = Math.max(SHORTEST_LEASE_NANOS, leaseNanos - leaseNanos / 16);
         if (samples > 0) {
             double load = (double) delaysNanos / TARGET_NANOS / samples;
             next = load <= 1 ? 1 + size * (1 + (1 - load) * (1 - load)) : Math.min(size, peak) * (1 - (load - 1) / 4);
-            leaseNanos =
-                    Math.clamp(USUAL_CALLS_PER_LEASE * timesNanos / samples, SHORTEST_LEASE_NANOS, LONGEST_LEASE_NANOS);
+            leaseNanos = Math.clamp(USUAL_CALLS_PER_LEASE * timesNanos / samples, leaseNanos, LONGEST_LEASE_NANOS);
             // A distant cell is given a round trip to show the effect of each change.
             periodNanos = Math.clamp(baselinesNanos / samples, REVIEW_NANOS, 10 * REVIEW_NANOS);
         } else if (peak == 0) {
             next = FIRST_SIZE;
             leaseNanos = SHORTEST_LEASE_NANOS;
-        } else {
-            // The calls that made it long may all have been followed by parked ones.
-            leaseNanos = Math.max(SHORTEST_LEASE_NANOS, leaseNanos - leaseNanos / 16);
         }
         next = Math.min(next, Math.max(FIRST_SIZE, HEADROOM * peak));
         double work =
@@ -197,7 +218,7 @@ final class CreditPool {
         double least = Math.max(LEAST_SIZE, Math.min(work, usualSize)) + lent();
         size = (int) Math.min(mostSize, Math.max(next, least));
         reviewedNanos = nowNanos;
-        peak = used;
+        peak = used();
         samples = 0;
         delaysNanos = 0;
         timesNanos = 0;

@@ -16,13 +16,15 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// Where a node's calls wait until it has credits for them: one from the [CreditPool] of each cell that they need.
 /// A call that waits here has sent nothing, holds no key and has no timer that could repeat it. Any thread may call.
 ///
-/// Work that has begun goes first, since it may hold turns, and so does the work of a modest tenant. Within each of
-/// the two lines, tenants take turns, and so do a tenant's connections.
+/// Work that has begun goes first, since it may hold turns. So does the work of a tenant that has been passed over, or
+/// others could shut it out with such calls. A modest tenant has a reserve besides. Within each line, tenants take
+/// turns, and so do a tenant's connections.
 ///
 /// Invariant: a line is empty while its pool has room for it.
 public final class Door {
@@ -96,6 +98,7 @@ public final class Door {
 
     private static final class Cell {
         final CreditPool pool;
+        final FairQueue<Entrant> modest = new FairQueue<>();
         final FairQueue<Entrant> first = new FairQueue<>();
         final FairQueue<Entrant> rest = new FairQueue<>();
 
@@ -151,9 +154,9 @@ public final class Door {
         for (int number : entrant.cells) {
             advance(cell(number, nowNanos), nowNanos);
         }
-        shares.called(entrant.client);
+        shares.asked(entrant.client, entrant.credits);
         entrant.isModest = shares.isModest(entrant.client);
-        entrant.goesFirst = entrant.work == Work.BEGUN || entrant.isModest;
+        entrant.goesFirst = entrant.work == Work.BEGUN || entrant.isModest || shares.isPassedOver(entrant.client);
         if (startOrQueue(entrant, nowNanos)) {
             return true;
         }
@@ -168,10 +171,20 @@ public final class Door {
     }
 
     /// Call once for each call that has started.
-    public synchronized void leave(Entrant entrant, long nowNanos) {
+    public void leave(Entrant entrant, long nowNanos) {
+        giveBack(entrant, entrant.work == Work.FIRST_READ, nowNanos);
+    }
+
+    /// Call this in place of [#leave], as soon as it has started, for a call that asks to wait for news. Thousands of
+    /// those cost nothing, and would fill the pool until their credits lapsed.
+    public void park(Entrant entrant, long nowNanos) {
+        giveBack(entrant, true, nowNanos);
+    }
+
+    private synchronized void giveBack(Entrant entrant, boolean loan, long nowNanos) {
         for (int i = 0; i < entrant.cells.length; i++) {
             Cell cell = cell(entrant.cells[i], nowNanos);
-            cell.pool.giveBack(entrant.batches[i], entrant.credits, entrant.work == Work.FIRST_READ, nowNanos);
+            cell.pool.giveBack(entrant.batches[i], entrant.credits, loan, nowNanos);
             advance(cell, nowNanos);
         }
     }
@@ -229,7 +242,7 @@ public final class Door {
         for (int number : entrant.cells) {
             Cell cell = cell(number, nowNanos);
             if (!cell.pool.hasRoom(entrant.goesFirst) && !(entrant.isModest && cell.pool.hasReserve())) {
-                entrant.line = entrant.goesFirst ? cell.first : cell.rest;
+                entrant.line = entrant.isModest ? cell.modest : entrant.goesFirst ? cell.first : cell.rest;
                 entrant.line.add(entrant.client, entrant);
                 return false;
             }
@@ -239,19 +252,22 @@ public final class Door {
             entrant.batches[i] = pool.take(entrant.credits, nowNanos);
             largestUsed = Math.max(largestUsed, pool.transactions());
         }
+        shares.took(entrant.client, entrant.credits);
         entrant.startedNanos = nowNanos;
         return true;
     }
 
     private void advance(Cell cell, long nowNanos) {
         cell.pool.advance(nowNanos);
-        admit(cell.first, cell.pool, true, nowNanos);
-        admit(cell.rest, cell.pool, false, nowNanos);
+        admit(cell.modest, cell.pool, CreditPool::hasReserve, nowNanos);
+        admit(cell.first, cell.pool, pool -> pool.hasRoom(true), nowNanos);
+        admit(cell.modest, cell.pool, pool -> pool.hasRoom(true), nowNanos);
+        admit(cell.rest, cell.pool, pool -> pool.hasRoom(false), nowNanos);
     }
 
     /// A call that lacks another cell's credit moves to that cell's line.
-    private void admit(FairQueue<Entrant> line, CreditPool pool, boolean first, long nowNanos) {
-        while (!line.isEmpty() && pool.hasRoom(first) && line.poll(_ -> true) instanceof Entrant next) {
+    private void admit(FairQueue<Entrant> line, CreditPool pool, Predicate<CreditPool> hasRoom, long nowNanos) {
+        while (!line.isEmpty() && hasRoom.test(pool) && line.poll(_ -> true) instanceof Entrant next) {
             if (startOrQueue(next, nowNanos)) {
                 waiting.remove(next);
                 lateEntrant = next.waitedNanos() > TARGET_NANOS ? next : lateEntrant;

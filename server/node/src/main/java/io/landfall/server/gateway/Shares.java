@@ -11,8 +11,6 @@ final class Shares {
     private static final long PERIOD_NANOS = SECONDS.toNanos(1);
 
     private static final class Period {
-        final int[] callsByTenant = new int[ClientIds.TENANTS];
-
         /// The connections that have waited, how many of those each tenant has, and how many tenants have any.
         final BitSet connections = new BitSet(ClientIds.CONNECTIONS);
 
@@ -20,19 +18,43 @@ final class Shares {
         int tenants;
 
         void clear() {
-            Arrays.fill(callsByTenant, 0);
             connections.clear();
             Arrays.fill(connectionsByTenant, 0);
             tenants = 0;
         }
     }
 
+    /// Each tenant's credits in this period and the last.
+    private static final class Tally {
+        private final int[] inPresent = new int[ClientIds.TENANTS];
+        private final int[] inLast = new int[ClientIds.TENANTS];
+        private int most;
+
+        void add(int client, int credits) {
+            inPresent[ClientIds.tenant(client)] += credits;
+            most = Math.max(most, of(client));
+        }
+
+        boolean isUnderHalfTheMost(int client) {
+            return of(client) < most / 2;
+        }
+
+        void endPeriod() {
+            System.arraycopy(inPresent, 0, inLast, 0, inLast.length);
+            Arrays.fill(inPresent, 0);
+            most = Arrays.stream(inLast).max().orElseThrow();
+        }
+
+        private int of(int client) {
+            return inPresent[ClientIds.tenant(client)] + inLast[ClientIds.tenant(client)];
+        }
+    }
+
+    private final Tally asked = new Tally();
+    private final Tally taken = new Tally();
     private Period present = new Period();
     private Period last = new Period();
     private long sinceNanos;
-
-    /// Of any one tenant, in both periods.
-    private int mostCalls;
 
     Shares(long nowNanos) {
         sinceNanos = nowNanos;
@@ -40,21 +62,29 @@ final class Shares {
 
     void advance(long nowNanos) {
         if (nowNanos - sinceNanos >= PERIOD_NANOS) {
-            Period spare = last;
-            spare.clear();
-            last = present;
-            present = spare;
+            endPeriod();
             if (nowNanos - sinceNanos >= 2 * PERIOD_NANOS) {
-                last.clear();
+                endPeriod();
             }
             sinceNanos = nowNanos;
-            mostCalls = Arrays.stream(last.callsByTenant).max().orElseThrow();
         }
     }
 
-    void called(int client) {
-        present.callsByTenant[ClientIds.tenant(client)]++;
-        mostCalls = Math.max(mostCalls, callsOf(client));
+    private void endPeriod() {
+        Period spare = last;
+        spare.clear();
+        last = present;
+        present = spare;
+        asked.endPeriod();
+        taken.endPeriod();
+    }
+
+    void asked(int client, int credits) {
+        asked.add(client, credits);
+    }
+
+    void took(int client, int credits) {
+        taken.add(client, credits);
     }
 
     void waited(int client) {
@@ -64,9 +94,14 @@ final class Shares {
         }
     }
 
-    /// Whether its tenant has made under half as many calls as the busiest.
+    /// Whether its tenant has asked for under half as many credits as the busiest.
     boolean isModest(int client) {
-        return callsOf(client) < mostCalls / 2;
+        return asked.isUnderHalfTheMost(client);
+    }
+
+    /// Whether its tenant has been given under half as many as another, whose calls may all be going first.
+    boolean isPassedOver(int client) {
+        return taken.isUnderHalfTheMost(client);
     }
 
     /// Credits are divided only among those who have waited for them, first by tenant and then by connection. So an
@@ -76,9 +111,5 @@ final class Shares {
         int tenants = Math.max(1, Math.max(present.tenants, last.tenants));
         int connections = Math.max(1, Math.max(present.connectionsByTenant[tenant], last.connectionsByTenant[tenant]));
         return Math.ceilDiv(credits, tenants * connections);
-    }
-
-    private int callsOf(int client) {
-        return present.callsByTenant[ClientIds.tenant(client)] + last.callsByTenant[ClientIds.tenant(client)];
     }
 }

@@ -159,6 +159,72 @@ class DoorTest {
     }
 
     @Test
+    void aModestTenantIsNotRefusedThoughTheFloodHoldsFarMoreThanIsLeftAfterACut() {
+        offer(50_000, 1, () -> 10 * MS);
+        List<Caller> flood = unanswered(GREEDY, OWN, Work.BEGUN, 100_000);
+        for (int review = 0; review < 15; review++) {
+            for (int i = 0; i < 10; i++) {
+                door.observe(flood.getFirst(), Door.Path.COMMIT, OWN, nowNanos + 1_000 * MS);
+            }
+            assertThat(unanswered(MODEST, OWN, Work.NEW, 1)).allMatch(call -> call.started);
+            pass(100);
+        }
+    }
+
+    @Test
+    void aModestTenantsBurstWaitsOnlyForItsOwnCalls() {
+        unanswered(GREEDY, OWN, Work.BEGUN, 10_000);
+        List<Caller> burst = unanswered(MODEST, OWN, Work.NEW, FIRST + 1);
+        assertThat(started(burst)).isEqualTo(FIRST);
+        door.leave(burst.getFirst(), nowNanos);
+        assertThat(started(burst)).isEqualTo(FIRST + 1);
+    }
+
+    /// Each tenant offers twice what is served.
+    @Test
+    void callsThatClaimToHaveBegunShutNoOtherBusyTenantOut() {
+        int other = ClientIds.of("other", 4);
+        List<Caller> honest = new ArrayList<>();
+        for (int i = 0; i < 20_000; i++) {
+            var _ = new Caller(GREEDY, OWN, Work.BEGUN, 0, 10_000, call -> call.commitAfter(serve(1_000), 0));
+            honest.add(new Caller(other, OWN, Work.NEW, 0, 10_000, call -> call.commitAfter(serve(1_000), 0)));
+            passNanos(MS / 2);
+        }
+        assertThat(started(honest.subList(8_000, 18_000))).as("of 5,000").isGreaterThan(1_250);
+    }
+
+    @Test
+    void aTenantOfFewLargeCallsIsNotModest() {
+        unanswered(GREEDY, OWN, Work.BEGUN, 2 * FIRST);
+        List<Caller> large = new ArrayList<>();
+        for (int i = 0; i < FIRST / 4; i++) {
+            large.add(new Caller(MODEST, OWN, Work.NEW, 60_000, 10_000, call -> door.leave(call, nowNanos)));
+            pass(1);
+        }
+        assertThat(large.getFirst().started).isTrue();
+        assertThat(large.getLast().started).isFalse();
+    }
+
+    /// A stall leaves a queue whose calls are sent again, which trebles their cost.
+    @Test
+    void aCellThatFallsBehindIsNotKeptThere() {
+        coreShortage = 0;
+        List<Caller> calls = new ArrayList<>();
+        for (int i = 0; i < 3_000 * 20; i++) {
+            busyUntilNanos += i == 3_000 ? 1_200 * MS : 0;
+            calls.add(new Caller(GREEDY, OWN, Work.NEW, 0, 10_000, call -> {
+                boolean isLate = busyUntilNanos - nowNanos > 700 * MS;
+                call.commitAfter(serve(isLate ? 5_000 / 3 : 5_000), 0);
+            }));
+            passNanos(1_000 * MS / 3_000);
+        }
+        pass(1_000);
+        assertThat(calls.subList(57_000, 60_000).stream()
+                        .allMatch(call -> call.delayMillis >= 0 && call.delayMillis < 100 && call.waitedNanos() == 0))
+                .isTrue();
+    }
+
+    @Test
     void aTenantsConnectionsTakeTurns() {
         List<Caller> flood = unanswered(GREEDY, OWN, Work.NEW, 10_000);
         List<Caller> other = unanswered(ClientIds.of("greedy", 3), OWN, Work.NEW, 1);
@@ -264,7 +330,7 @@ class DoorTest {
     void aSurgeAfterACalmIsNotAllLetThroughAtOnce() {
         offer(50_000, 2, () -> 10 * MS);
         offer(100, 5, () -> 10 * MS);
-        assertThat(started(unanswered(GREEDY, OWN, Work.NEW, 10_000))).isLessThanOrEqualTo(FIRST);
+        assertThat(started(unanswered(GREEDY, OWN, Work.NEW, 10_000))).isEqualTo(FIRST);
     }
 
     @Test
