@@ -1,5 +1,6 @@
 package io.landfall.simulator;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Status;
@@ -147,7 +148,10 @@ class OverloadSceneTest {
     private record Ceiling(double perSecond, double messagesEach) {}
 
     private final List<String> refused = new ArrayList<>();
+
+    @SuppressWarnings("NullAway.Init") // Each test sets its own.
     private Scene scene;
+
     private int names;
 
     @AfterEach
@@ -248,7 +252,7 @@ class OverloadSceneTest {
     void aSlowCellServesNearItsCeilingAndDelaysNoOther() {
         scene = new Scene(Plans.idle(10, 4, COLLECTIONS));
         Catalog catalog = NewCollectionsTest.catalogOf(scene.cluster.host(0));
-        int slowCell = catalog.collection("c0").cell();
+        int slowCell = requireNonNull(catalog.collection("c0")).cell();
         scene.cluster.members().stream()
                 .filter(host -> catalog.nodes().get(host.id()).cell() == slowCell)
                 .forEach(host -> host.machine.chargeForMessages(MESSAGE));
@@ -268,11 +272,12 @@ class OverloadSceneTest {
 
     private Traffic within(Catalog catalog, IntPredicate isCell) {
         List<String> own = COLLECTIONS.stream()
-                .filter(name -> isCell.test(catalog.collection(name).cell()))
+                .filter(name ->
+                        isCell.test(requireNonNull(catalog.collection(name)).cell()))
                 .toList();
         Traffic traffic = new Traffic("app", Kind.BLIND, () -> anyThreeOf(own));
-        traffic.isName = name ->
-                isCell.test(catalog.group(catalog.shardOf(Bytes.of(name))).cell());
+        traffic.isName = name -> isCell.test(
+                requireNonNull(catalog.group(catalog.shardOf(Bytes.of(name)))).cell());
         return traffic;
     }
 

@@ -3,6 +3,7 @@ package io.landfall.server.gateway;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.landfall.api.Call;
@@ -281,6 +282,15 @@ class DoorTest {
         assertThat(started(sound)).isEqualTo(4_000);
         assertThat(sound.stream().skip(2_000).mapToLong(Caller::waitedNanos).max())
                 .hasValue(0);
+    }
+
+    /// See "A burst of calls to a collection that cannot commit" among the known issues.
+    @Test
+    void knownIssueASoundCallIsRefusedBehindABurstOfParkedOnes() {
+        unanswered(GREEDY, OWN, Work.NEW, 4_000);
+        Caller sound = new Caller(GREEDY, OWN, Work.NEW, 0, 10_000, call -> call.commitAfter(10 * MS, 0));
+        pass(2_000);
+        assertThatThrownBy(() -> assertThat(sound.started).isTrue()).isInstanceOf(AssertionError.class);
     }
 
     @Test
