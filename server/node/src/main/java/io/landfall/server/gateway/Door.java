@@ -88,6 +88,9 @@ public final class Door {
     /// What a node with cores to spare can have under way in its own cell for each loop, whatever the delay.
     static final int USUAL_PER_LOOP = 256;
 
+    /// One start in this many goes to new work. What other nodes have begun can keep a slow node's first line full.
+    private static final int STARTS_PER_NEW = 8;
+
     private static final int BYTES_PER_CREDIT = 8 << 10;
     private static final int MOST_CREDITS_OF_A_CALL = 16;
     private static final long TICK_NANOS = MILLISECONDS.toNanos(4);
@@ -102,8 +105,14 @@ public final class Door {
         final FairQueue<Entrant> first = new FairQueue<>();
         final FairQueue<Entrant> rest = new FairQueue<>();
 
+        long startsSinceNew;
+
         Cell(CreditPool pool) {
             this.pool = pool;
+        }
+
+        boolean isTurnOfNew() {
+            return startsSinceNew >= STARTS_PER_NEW - 1;
         }
     }
 
@@ -241,16 +250,18 @@ public final class Door {
     private boolean startOrQueue(Entrant entrant, long nowNanos) {
         for (int number : entrant.cells) {
             Cell cell = cell(number, nowNanos);
-            if (!cell.pool.hasRoom(entrant.goesFirst) && !(entrant.isModest && cell.pool.hasReserve())) {
+            if (!cell.pool.hasRoom(entrant.goesFirst || cell.isTurnOfNew())
+                    && !(entrant.isModest && cell.pool.hasReserve())) {
                 entrant.line = entrant.isModest ? cell.modest : entrant.goesFirst ? cell.first : cell.rest;
                 entrant.line.add(entrant.client, entrant);
                 return false;
             }
         }
         for (int i = 0; i < entrant.cells.length; i++) {
-            CreditPool pool = cell(entrant.cells[i], nowNanos).pool;
-            entrant.batches[i] = pool.take(entrant.credits, nowNanos);
-            largestUsed = Math.max(largestUsed, pool.transactions());
+            Cell cell = cell(entrant.cells[i], nowNanos);
+            entrant.batches[i] = cell.pool.take(entrant.credits, nowNanos);
+            cell.startsSinceNew = entrant.goesFirst ? cell.startsSinceNew + 1 : 0;
+            largestUsed = Math.max(largestUsed, cell.pool.transactions());
         }
         shares.took(entrant.client, entrant.credits);
         entrant.startedNanos = nowNanos;
@@ -259,15 +270,16 @@ public final class Door {
 
     private void advance(Cell cell, long nowNanos) {
         cell.pool.advance(nowNanos);
-        admit(cell.modest, cell.pool, CreditPool::hasReserve, nowNanos);
-        admit(cell.first, cell.pool, pool -> pool.hasRoom(true), nowNanos);
-        admit(cell.modest, cell.pool, pool -> pool.hasRoom(true), nowNanos);
-        admit(cell.rest, cell.pool, pool -> pool.hasRoom(false), nowNanos);
+        admit(cell.modest, cell, at -> at.pool.hasReserve(), nowNanos);
+        admit(cell.rest, cell, at -> at.isTurnOfNew() && at.pool.hasRoom(true), nowNanos);
+        admit(cell.first, cell, at -> at.pool.hasRoom(true), nowNanos);
+        admit(cell.modest, cell, at -> at.pool.hasRoom(true), nowNanos);
+        admit(cell.rest, cell, at -> at.pool.hasRoom(at.isTurnOfNew()), nowNanos);
     }
 
     /// A call that lacks another cell's credit moves to that cell's line.
-    private void admit(FairQueue<Entrant> line, CreditPool pool, Predicate<CreditPool> hasRoom, long nowNanos) {
-        while (!line.isEmpty() && hasRoom.test(pool) && line.poll(_ -> true) instanceof Entrant next) {
+    private void admit(FairQueue<Entrant> line, Cell cell, Predicate<Cell> hasRoom, long nowNanos) {
+        while (!line.isEmpty() && hasRoom.test(cell) && line.poll(_ -> true) instanceof Entrant next) {
             if (startOrQueue(next, nowNanos)) {
                 waiting.remove(next);
                 lateEntrant = next.waitedNanos() > TARGET_NANOS ? next : lateEntrant;

@@ -149,8 +149,23 @@ class DoorTest {
 
     @Test
     void workThatHasBegunGoesFirstButIsBoundedToo() {
-        unanswered(GREEDY, OWN, Work.NEW, 1_000);
-        assertThat(started(unanswered(GREEDY, OWN, Work.BEGUN, 1_000))).isEqualTo(FIRST);
+        List<Caller> fresh = unanswered(GREEDY, OWN, Work.NEW, 1_000);
+        assertThat(started(unanswered(GREEDY, OWN, Work.BEGUN, 1_000))).isEqualTo(FIRST * 7 / 8);
+        assertThat(started(fresh)).isEqualTo(FIRST + FIRST / 8);
+    }
+
+    @Test
+    void aFirstLineThatNeverEmptiesLeavesRoomForAFollower() {
+        List<Caller> pages = new ArrayList<>();
+        for (int i = 0; i < 10_000; i++) {
+            var _ = new Caller(GREEDY, OWN, Work.BEGUN, 0, 10_000, call -> call.commitAfter(serve(1_000), 0));
+            if (i % 100 == 0) {
+                int follower = ClientIds.of("greedy", 3);
+                pages.add(new Caller(follower, OWN, Work.NEW, 0, 10_000, call -> door.leave(call, nowNanos)));
+            }
+            passNanos(MS / 2);
+        }
+        assertThat(started(pages)).isEqualTo(100);
     }
 
     @Test
@@ -249,6 +264,7 @@ class DoorTest {
     @Test
     void newWorkIsRefusedAfterASecondOrHalfItsDeadlineAndBegunWorkOnlyNearItsDeadline() {
         List<Caller> begun = unanswered(GREEDY, OWN, Work.BEGUN, 100_000);
+        unanswered(GREEDY, OWN, Work.NEW, 1_000);
         Caller patient = new Caller(GREEDY, OWN, Work.NEW, 0, 10_000, _ -> {});
         Caller hasty = new Caller(GREEDY, OWN, Work.NEW, 0, 100, _ -> {});
 
