@@ -65,11 +65,29 @@ These are alternate runs on one 32-core machine, with the Java client and the da
 So the first version was worse in a surge and at a cold start. We took it to have too many calls open, for two reasons. The pool's floor of 120 ms of answers had no cap, where the old allowance stopped at 256 for each loop.
 And a client took a cold node's long baseline for distance, and so ran several times its share. Both were changed.
 
+## What a tester found
+
+| What happened | Why | What was changed |
+| --- | --- | --- |
+| Beside a flood that says `begun`, a modest tenant's p99 was 4.0 s | Not the first burst, as we had suspected. The lease followed the last 100 ms of answers. A few that avoided the full loop shortened it, all the slow calls lapsed, and as many more came in. One node's open calls rose from 64 to 279 in 8 s, at a pool of 32 | A lease falls by a sixteenth at most in each review. That alone gave 0.98 s, and 64 stayed open. With the next four rows it was 1.03 s, and with a least size of 24 it was 0.69 s |
+| An idle node refused 367 long polls of 3,000 followers in 8 s | Each kept its credit for 200 ms, and none gave a sample | A poll keeps only a loan. None was refused |
+| A flood that says `begun` left another busy tenant 0 starts of 5,000, in a model | New work started only below the pool's size | A tenant that has been given under half as much as another goes first |
+| A modest tenant could be refused, and 200 of them got 70% of a busier one's calls refused | The reserve was only a higher limit on the same count, and a call that had begun to wait could not use it | It is counted apart, and has its own line |
+| A tenant with few large calls was modest | Calls were counted | Credits are |
+| In an overload, a node refused a follower of the cluster's stream for seconds on end | Work that had begun kept its first line full. We take it that other nodes had let in those first reads | One start in eight goes to new work |
+| A model of a cold node started 1,624 of its first second's 6,000 calls | The floor is 120 ms of recent answers, and a cold node has had none. The old allowance never fell under 256. This may be the benchmark's slow cold start | After a calm the floor begins at 256, and fades. The model then starts 5,191 |
+
+Five real nodes on a very busy machine were given thousands of HTTP callers: to a collection that cannot commit, on one key, with large values, with plain reads, and as 200 tenants. Some of that was repeated with `--convoys`.
+Of 57,329 transactions that were read back, 6,184 had been refused. None of those had landed, and every commit had. A credit cannot leak, since every one lapses, and no call keeps one while it waits for another.
+With nodes on three cores, a tester's overload left at most 4 s between cuts. Its last comparison could not run, on this build or on `bfdb3d2d`. A real loss of a majority, and this build's clients against older nodes, were not tried.
+
 ## Left
 
 - A pool is for a cell. One overloaded loop that most calls avoid looks like a key's line, so its calls queue there until they time out.
 - A node that serves only tentative reads gets no samples. Only its loans, and the door of the node that takes the submits, bound what it starts.
-- Beside that flood of calls that say `begun`, the modest tenant's bookings all commit, but their p99 is 4 s. We suspect what is let in before the first cut, and have not shown it.
-- The two changes after the benchmark have not been timed.
+- The two changes after the benchmark have not been timed, nor have the tester's.
+- A burst of parked calls passes the door at one pool for each lease, and sound calls wait behind it.
+- If all late calls were untimed and cost three times as much, as in a client's former test, the pool would let in one pool for each 200 ms and never recover. We saw that only in a model.
+- On loopback a node always counts as short of cores. If a busy host keeps its calls over 120 ms for seconds, its pool falls to 24, where the old allowance stopped at 256.
 - An overload can still get a node shunned for being late.
 - `CatchUpThrottle` is as it was.
