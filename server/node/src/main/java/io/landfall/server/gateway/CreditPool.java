@@ -211,6 +211,8 @@ final class CreditPool {
         } else if (peak == 0) {
             next = FIRST_SIZE;
             leaseNanos = SHORTEST_LEASE_NANOS;
+            // A calm shows nothing of what the cell can do, and a cold node's first answers are few and late.
+            answeredLately = Math.max(answeredLately, FIRST_SIZE * AVERAGED_NANOS / LEAST_WORK_NANOS);
         }
         next = Math.min(next, Math.max(FIRST_SIZE, HEADROOM * peak));
         double work =

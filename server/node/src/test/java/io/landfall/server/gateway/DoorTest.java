@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -343,6 +344,19 @@ class DoorTest {
         coreShortage = 0;
         offer(2_000, 1, () -> 10 * MS);
         assertThat(started(offer(2_000, 10, () -> 200 * MS))).isEqualTo(20_000);
+    }
+
+    /// Its calls take 20 ms in the end, and at first up to 400 ms more, however few there are.
+    @Test
+    void aColdNodeIsNotCutToItsLeastSizeBeforeItHasShownItsRate() {
+        long sinceNanos = nowNanos;
+        Random random = new Random(1);
+        List<Caller> calls = offer(6_000, 3, () -> {
+            double cold = Math.exp((sinceNanos - nowNanos) / 1e9);
+            return 20 * MS + (long) (400 * MS * cold * random.nextDouble());
+        });
+        pass(2_000);
+        assertThat(started(calls)).isGreaterThan(17_000);
     }
 
     @Test
