@@ -79,7 +79,7 @@ And a client took a cold node's long baseline for distance, and so ran several t
 
 Five real nodes on a very busy machine were given thousands of HTTP callers: to a collection that cannot commit, on one key, with large values, with plain reads, and as 200 tenants. Some of that was repeated with `--convoys`.
 Of 57,329 transactions that were read back, 6,184 had been refused. None of those had landed, and every commit had. A credit cannot leak, since every one lapses, and no call keeps one while it waits for another.
-With nodes on three cores, a tester's overload left at most 4 s between cuts. Its last comparison could not run, on this build or on `bfdb3d2d`. A real loss of a majority, and this build's clients against older nodes, were not tried.
+With nodes on three cores, a tester's overload left at most 4 s between cuts. Its last comparison could not run, on this build or on `bfdb3d2d`. The released client ran against these nodes, and every answer agreed with the data. A real loss of a majority, and this build's clients against older nodes, were not tried.
 
 ## Left
 
