@@ -29,6 +29,16 @@ public interface Room {
         return Optional.of(new Claim() {});
     }
 
+    /// The most that the log may keep for others, and the most that it may grow between two checkpoints.
+    default long logBytes() {
+        return Long.MAX_VALUE;
+    }
+
+    /// Whether there is none for new data. The log may then not grow to its next checkpoint.
+    default boolean isShort() {
+        return false;
+    }
+
     /// Whether the log should give back all that it keeps for others.
     default boolean isScarce() {
         return false;

@@ -83,17 +83,14 @@ final class SpaceMeter implements Runnable {
         try {
             for (long turn = 1; ; turn++) {
                 Thread.sleep(PAUSE);
-                long free = folder.getUsableSpace();
+                DiskSize size = DiskSize.of(folder);
+                long free = size.freeBytes();
                 Reading last = reading;
                 boolean isDue = turn % TURNS_BETWEEN_READINGS == 0
                         || (free != last.freeBytes && free < last.contents.fileBytes + AMPLE_BYTES);
-                Reading next = isDue
+                reading = isDue
                         ? read(contents())
-                        : new Reading(last.contents, last.totalBytes, free, last.mergedBytes, last.toMergeBytes);
-                // A disk that does not answer shows no size, and is not thereby full.
-                if (next.freeBytes > 0 || folder.getTotalSpace() > 0) {
-                    reading = next;
-                }
+                        : new Reading(last.contents, size.totalBytes(), free, last.mergedBytes, last.toMergeBytes);
             }
         } catch (InterruptedException | StoreFailure _) {
             // The store is closing, or has already reported the failure.
@@ -103,8 +100,8 @@ final class SpaceMeter implements Runnable {
     private Reading read(Contents contents) {
         long reserved = database.room().reservedBytes();
         long merged = reserved > 0 ? Math.min(reserved, bytesOutsideTheLiveFiles()) : 0;
-        long free = folder.getUsableSpace();
-        return new Reading(contents, folder.getTotalSpace(), free, merged, reserved - merged);
+        DiskSize size = DiskSize.of(folder);
+        return new Reading(contents, size.totalBytes(), size.freeBytes(), merged, reserved - merged);
     }
 
     private Contents contents() {

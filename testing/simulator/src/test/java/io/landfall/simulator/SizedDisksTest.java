@@ -68,6 +68,35 @@ class SizedDisksTest {
         assertThat(scene.call(late).getOutcome().getOutcome()).isEqualTo(Outcome.Kind.COMMITTED);
     }
 
+    /// The usual settings keep far more log than these disks hold, and no drop would give that back.
+    @Test
+    void theKeptLogGivesWayToData() {
+        RaftSettings tiny = RaftSettings.tiny();
+        scene = new Scene(plan(
+                new RaftSettings(
+                        tiny.heartbeat(),
+                        tiny.heapLogBytes(),
+                        tiny.heapLogEntries(),
+                        16 * MIB,
+                        64 * MIB,
+                        tiny.pinnedLogBytes(),
+                        tiny.copyBytesPerSecond(),
+                        tiny.handBackShare()),
+                5));
+        watchDisks();
+        sizeDisks(16, 0, 1, 2, 3, 4);
+
+        for (int round = 0; round < 16; round++) {
+            scene.call("create_collection { name: 'c" + round + "' }");
+            assertThat(fill("c" + round, 50).getOutcome().getOutcome())
+                    .as("round %d", round)
+                    .isEqualTo(Outcome.Kind.COMMITTED);
+            assertThat(scene.call("drop_collection { name: 'c" + round + "' }").hasCollection())
+                    .isTrue();
+            scene.pass(20);
+        }
+    }
+
     @Test
     void aTransactionThatHasStagedItsPartsCommits() {
         form(5, "a", "b");
@@ -303,14 +332,13 @@ class SizedDisksTest {
 
     /// With so little log, a member that has lost its disk needs a copy.
     private static Plan plan(int nodes, String... collections) {
+        return plan(RaftSettings.tiny(), nodes, collections);
+    }
+
+    private static Plan plan(RaftSettings raft, int nodes, String... collections) {
         NodeSettings usual = NodeSettings.defaults();
         NodeSettings settings = new NodeSettings(
-                usual.protocol(),
-                RaftSettings.tiny(),
-                usual.maxTimeout(),
-                usual.maxHold(),
-                usual.balancing(),
-                usual.relaying());
+                usual.protocol(), raft, usual.maxTimeout(), usual.maxHold(), usual.balancing(), usual.relaying());
         return new Plan(
                 nodes,
                 2,

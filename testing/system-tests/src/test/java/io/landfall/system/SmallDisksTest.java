@@ -99,6 +99,17 @@ class SmallDisksTest {
         assertThat(nodes.isRunning(2)).isTrue();
     }
 
+    @Test
+    void aFileSystemThatReportsNoSizeIsNotFull() throws Exception {
+        mount(folder, 0);
+        assertThat(folder.toFile().getTotalSpace()).isZero();
+        LocalCluster nodes = create();
+
+        write(start(nodes), 2);
+
+        assertThat(nodes.status(0).orElseThrow().getDisk().getNearlyFull()).isFalse();
+    }
+
     private LocalCluster create() {
         LocalCluster nodes =
                 LocalCluster.create(folder, TestCluster.settings(NODES).withNodeOptions("--tiny-log"));
@@ -149,9 +160,11 @@ class SmallDisksTest {
 
     private void mount(Path point, int mebibytes) throws IOException, InterruptedException {
         Files.createDirectories(point);
-        assumeTrue(
-                succeeds("mount", "-t", "tmpfs", "-o", "size=" + mebibytes + "m,mode=700", "tmpfs", point.toString()),
-                "this user may not mount a small file system");
+        boolean isMounted =
+                succeeds("mount", "-t", "tmpfs", "-o", "size=" + mebibytes + "m,mode=700", "tmpfs", point.toString());
+        boolean mustRun = System.getenv("CI") != null && "root".equals(System.getProperty("user.name"));
+        assumeTrue(isMounted || mustRun, "this user may not mount a small file system");
+        assertThat(isMounted).as("a tmpfs was mounted").isTrue();
         mounts.add(point);
     }
 

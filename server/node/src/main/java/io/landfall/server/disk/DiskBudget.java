@@ -8,19 +8,36 @@ import io.landfall.storage.Store.Space;
 ///
 /// @param sharers how many nodes keep their data on this file system
 /// @param checkpointBytes how much the log grows between two flushes
+/// @param logBytes how long the log is
 /// @param logBytesPerSecond how fast it has lately grown
-record DiskBudget(Space space, int sharers, long checkpointBytes, long logBytesPerSecond) {
+record DiskBudget(Space space, int sharers, long checkpointBytes, long logBytes, long logBytesPerSecond) {
     private static final long LEAST_RESERVE_BYTES = 64 << 20;
 
     /// A byte of the log is stored up to three times, and a refusal may take three seconds to reach every shard.
     private static final int RESERVE_PER_LOG_BYTE_A_SECOND = 9;
 
     /// What is kept free for all the nodes on the disk, for the work that goes on once writes are refused. It does not
-    /// grow with the disk, and a small disk keeps a share of itself instead.
+    /// grow with the disk. A small disk keeps a share of itself instead, and so does the little that others' files
+    /// leave of a large one.
     long reserveBytes() {
-        long fixed = sharers * Math.max(LEAST_RESERVE_BYTES, checkpointBytes);
         long inFlight = sharers * RESERVE_PER_LOG_BYTE_A_SECOND * logBytesPerSecond;
-        return Math.min(fixed, space.totalBytes() / 6) + Math.min(inFlight, space.totalBytes() / 8);
+        return idleReserveBytes() + Math.min(inFlight, usableBytes() / 8);
+    }
+
+    private long idleReserveBytes() {
+        long forCheckpoints = Math.min(sharers * checkpointBytes, usableBytes() / 6);
+        return Math.min(Math.max(sharers * LEAST_RESERVE_BYTES, forCheckpoints), space.totalBytes() / 6);
+    }
+
+    /// What other programs leave to the nodes. The nodes' own writes do not change it.
+    private long usableBytes() {
+        return Math.clamp(settledBytes() + sharers * (space.heldBytes() + logBytes), 0, space.totalBytes());
+    }
+
+    /// The log gives way to data, since no drop or retention shortens it: it keeps a quarter of the room that there
+    /// would be without it, and grows by as much again. A little stays, so that a short absence needs no copy.
+    long logShareBytes() {
+        return Math.max(idleReserveBytes() / sharers / 2, (roomBytes() / sharers + logBytes) / 4);
     }
 
     /// What is still free once the writes and the merges that are under way have reached the disk.

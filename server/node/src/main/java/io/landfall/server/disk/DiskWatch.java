@@ -40,6 +40,7 @@ public final class DiskWatch implements Room {
     private volatile FullDisks fullDisks = FullDisks.NONE;
     private volatile int sharers = 1;
     private volatile long logBytesPerSecond;
+    private volatile long logShareBytes = Long.MAX_VALUE;
     private volatile DiskLevel level = DiskLevel.ROOMY;
     private boolean isUsedUp;
     private DiskLevel reportedLevel = DiskLevel.ROOMY;
@@ -62,6 +63,7 @@ public final class DiskWatch implements Room {
         long now = nanoTime.getAsLong();
         measureTheLog(now);
         DiskBudget budget = budget();
+        logShareBytes = budget.logShareBytes();
         DiskLevel next = levelBy(budget);
         if (next != level) {
             say(next, budget);
@@ -114,7 +116,7 @@ public final class DiskWatch implements Room {
     }
 
     private DiskBudget budget() {
-        return new DiskBudget(store.space(), sharers, checkpointBytes, logBytesPerSecond);
+        return new DiskBudget(store.space(), sharers, checkpointBytes, log.end() - log.start(), logBytesPerSecond);
     }
 
     private boolean mayTell() {
@@ -184,6 +186,16 @@ public final class DiskWatch implements Room {
     @Override
     public Optional<Claim> claim(int group, long bytes) {
         return copies.claim(group, bytes);
+    }
+
+    @Override
+    public long logBytes() {
+        return logShareBytes;
+    }
+
+    @Override
+    public boolean isShort() {
+        return level != DiskLevel.ROOMY;
     }
 
     @Override
