@@ -80,6 +80,29 @@ Another program's large file would do the same for an hour. It is now the median
 | Small and large collections in turn, on ten nodes | 50 MB against 10, after 45 s | 30 on each within the 45 s, but for one node that was still giving a group away |
 | 28 clusters of 6 to 23 nodes, with random disks and sizes, in the directory's model | | none moves anything in the half hour after its first, nor under a new leader |
 
+## What a tester found
+
+The tests above all ran with a tiny log. With the usual settings, on real processes, there were four false refusals.
+
+| Scene | Before | Cause | After |
+| --- | --- | --- | --- |
+| Five disks of 300 MiB. Fill a collection until it is refused, drop it, and again | After eight rounds the cluster was empty, the log had 173 MiB, and 35 were left for data | The kept log was given up only at *full*, and the refusal kept a node from getting there. No drop or retention shortens it | The log stays at 61 to 86 MiB |
+| The same on 100 MiB, with `--kept-log 1024`, once that was mended | 4 MiB were left after six rounds | A segment had 64 MiB, and the newest cannot be trimmed | Segments are at most a 32nd of the disk. The log stays at 18 to 21 MiB |
+| Five nodes share the last 2 GB of a 500 GB disk | Refused after 50 MB, with 1.5 GB free | The reserve for a burst was capped by the disk's whole size, and does not decay while writes are refused | Refused after 105 MB of one collection, which is on the disk five times, with room to merge it five times. The cap is a share of what other programs leave |
+| A tmpfs with `size=0`, which reports no size | No cluster formed | No free bytes were taken for full | It counts as large and empty |
+
+The log now keeps a quarter of the room that there would be without it, and a checkpoint comes after as much again. It could have kept nothing at *nearly full*, but then a node that restarts would need copies just when none fits. So half of the idle reserve stays until *full*.
+
+These held, on real processes:
+
+- 9,870 IDs over two collections, with resends, convoys, bulk loads and drops on disks of 120 MiB, while one, two and then all five nodes were killed near full. Nothing was torn, no refused ID had an effect, and no resend of a commit was refused.
+- Bursts of 80 writers on disks of 64 MiB stopped no node, and a drop brought writes back each time.
+- Near full, an erasure, and deletes followed by a retention, gave the room back. A `replace` onto too small a disk waited, said why, and ended once the disk had grown.
+- `landfall dev` on 300 MiB, and `transact` in the Python and Node.js clients, which get the flag, and commit the same name once there is room.
+
+With the refusal, the floor, the copies' claims, the directory's check of room and the trades all taken out, 11 of 14 scenes of `SizedDisksTest` and 5 of 14 cases of `DiskPlacementTest` failed.
+The booking's path gains one volatile read at the shard, and one addition for each write to the store. That was read, not timed. Not tried on real processes: a drain onto small disks, lapses near full, a restore, and quotas.
+
 ## What is left
 
 - RocksDB's blob files mix all groups' history, so each group is given the share of them that it has of the history's keys. That is wrong for a collection whose values are far larger than the others'. The receiver's check of each page catches it, and the directory then stops sending that group there.

@@ -139,7 +139,7 @@ class SizedDisksTest {
             full.commit("first", "a");
             for (Host host : full.cluster.members()) {
                 host.machine.sizeDisk(600 * MIB);
-                host.machine.leaveFree(80 * MIB);
+                host.machine.leaveFree(52 * MIB);
             }
             full.pass(2);
             assertThat(full.call("submit { id: 'w' " + part("a", put("k", 1, "")) + " }")
@@ -274,7 +274,7 @@ class SizedDisksTest {
             List<Machine> machines =
                     fresh.cluster.members().stream().map(host -> host.machine).toList();
             machines.forEach(machine -> machine.sizeDisk(600 * MIB));
-            machines.forEach(machine -> machine.leaveFree(80 * MIB));
+            machines.forEach(machine -> machine.leaveFree(52 * MIB));
             fresh.pass(2);
 
             assertThatThrownBy(() -> fresh.restore(folder, new Target.Latest())).hasMessageContaining("too full");

@@ -8,12 +8,15 @@ import io.grpc.Status;
 import io.landfall.client.Landfall;
 import io.landfall.client.LandfallException;
 import io.landfall.local.LocalCluster;
+import io.landfall.replication.log.FileSharedLog;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -108,6 +111,23 @@ class SmallDisksTest {
         write(start(nodes), 2);
 
         assertThat(nodes.status(0).orElseThrow().getDisk().getNearlyFull()).isFalse();
+    }
+
+    @Test
+    void aLogOnASmallDiskCanBeTrimmedLongBeforeItFillsIt() throws Exception {
+        mount(folder, 32);
+        FileSharedLog log = FileSharedLog.openAlone(folder.resolve("log"), 1L << 30);
+        open.add(log);
+        log.replay((_, _) -> {});
+        for (int i = 0; i < 16; i++) {
+            CompletableFuture<Long> durable = new CompletableFuture<>();
+            log.append(Unpooled.wrappedBuffer(new byte[512 << 10]), durable::complete);
+            durable.join();
+        }
+
+        log.trim(log.end());
+
+        assertThat(log.end() - log.start()).isLessThan(2 << 20);
     }
 
     private LocalCluster create() {
