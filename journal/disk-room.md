@@ -93,11 +93,14 @@ The tests above all ran with a tiny log. With the usual settings, on real proces
 
 The log now keeps a quarter of the room that there would be without it, and a checkpoint comes after as much again. It could have kept nothing at *nearly full*, but then a node that restarts would need copies just when none fits. So half of the idle reserve stays until *full*.
 
+A first version of this let the gap between checkpoints grow while a disk was nearly full, and an erasure then waited behind it. The simulator caught that.
+
 These held, on real processes:
 
 - 9,870 IDs over two collections, with resends, convoys, bulk loads and drops on disks of 120 MiB, while one, two and then all five nodes were killed near full. Nothing was torn, no refused ID had an effect, and no resend of a commit was refused.
 - Bursts of 80 writers on disks of 64 MiB stopped no node, and a drop brought writes back each time.
 - Near full, an erasure, and deletes followed by a retention, gave the room back. A `replace` onto too small a disk waited, said why, and ended once the disk had grown.
+- Beside two nodes of 0.3.0, a node on 64 MiB stopped taking entries, kept running, and caught up once its disk had grown.
 - `landfall dev` on 300 MiB, and `transact` in the Python and Node.js clients, which get the flag, and commit the same name once there is room.
 
 With the refusal, the floor, the copies' claims, the directory's check of room and the trades all taken out, 11 of 14 scenes of `SizedDisksTest` and 5 of 14 cases of `DiskPlacementTest` failed.
