@@ -38,6 +38,14 @@ class OperatorMistakesTest {
     }
 
     @Test
+    void aCommandThatIsSlowToStartDoesNotCallTheClusterStopped() throws IOException {
+        FakeNode node = start(member(0));
+        node.missesTheNextStatus = true;
+
+        assertThat(Health.ask(admins, List.of(node.address())).reachable()).containsExactly(node.address());
+    }
+
+    @Test
     void aRestoreBeforeInitNamesThatCommand() throws IOException {
         List<String> empty = List.of(
                 start(NodeStatus.newBuilder().setState(NodeStatus.State.EMPTY)).address());
