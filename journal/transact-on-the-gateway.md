@@ -45,7 +45,7 @@ alternately as plain calls and as a run. In six warm rounds on a crowded machine
 | **The client says how long ago the call began** | The node subtracts that from its own agreed time, and the first `Again` fixes the result in the state |
 
 The price is that a first run's reads and its submit are dated separately, and differ by their delays on the way. Two rivals that began within that of each other can
-be ranked differently in two collections. That can cost one of them a turn, and never a right answer: parts are ranked by their one submit. What it costs on hot keys has not been measured.
+be ranked differently in two collections. That can cost one of them a turn, and never a right answer: parts are ranked by their one submit. [On hot keys](#what-a-tester-tried) it costs under 2% more attempts.
 
 ### Silence
 
@@ -95,3 +95,40 @@ earlier promise judges it, and the promise `transact` judges what the caller was
 - **The first simulated function gave up when its key was at 0.** Two of the three planted bugs went unnoticed, because such a key stayed at 0, so the reads always held and every delivery ended alike. Now half of the runs end otherwise, by chance.
 - **A decline's collections were taken from all that the run had tried to read.** A function that caught a refused read of a misspelt collection could then not give up. The Node.js tests against a cluster found it.
 - **Two adds to one key could simply be summed under the tighter bounds.** That lets `add(-5, min 0)` and then `add(8)` pass on an empty counter. The first add's bounds move by the second's delta instead.
+
+## What a tester tried
+
+**A ledger under faults.** Callers in Java, Python, Node.js and the manual's HTTP shared names and four accounts, with deadlines from 0.4 to 12 s. Their functions gave up, threw, merged adds and looked for torn sums.
+Four runs made 22,038 calls: beside kills and pauses, with `--convoys` and a cut link too, beside the released Python client, and in a deep overload. No name landed twice, the balances matched the log of landed runs,
+no call that was told a loss or its own error had landed, and no torn sum reached a caller. On full disks, replays, errors and give-ups were answered rightly, and a refused name landed later.
+
+**A narrow token.** Every ending was sent under another tenant's names, outside `--ids` and with a read-only token, and so were guesses at hidden revisions, damaged and forged states, oversized finishes and cuts that do not exist.
+Each got a clear error or a true answer. Another call's state for the same name is accepted, and the name still lands once. `CatchUp` refuses a cut beyond the collection only on the page that runs out of changes.
+
+**A late give-up.** One copy of a `GAVE_UP` finish can be told `Again` while another goes on to decline. Sent by hand, such a copy declined a name after its call had been told `rethrow`, and after a retryable `TIMED_OUT`. After a commit it changed nothing.
+The released clients could not do that: once they had sent a decline, the call ended in its answer or in `PENDING`. It did not occur by itself in those runs.
+
+| Option | Verdict |
+| --- | --- |
+| Confirm every give-up by a transaction whose ID all copies share | It makes each sold-out on one key a write, and a pending check still splits the copies |
+| Let the ledger refuse a decline once a later attempt exists | It needs a cluster version, and a throw writes no attempt |
+| Answer `PENDING` in place of the error or the loss | It hides a true answer, and the caller's next step is the same |
+| **Say so in the manual** | Nothing lands, the decline rests on reads that held, and a second delivery can always do the same |
+
+**Hot keys,** with both builds running at once on a crowded machine, three times. Neither starved a booking. On `one-key-rmw` both refused most callers as saturated.
+
+| | Released | Now |
+| --- | --- | --- |
+| `crossing`, attempts for each booking | 2.38, 2.50, 2.37 | 2.41, 2.54, 2.41 |
+| commits a second | 38, 56, 26 | 33, 53, 25 |
+| commits of the slowest and the fastest client | 22-24, 33-35, 15-17 | 19-21, 31-32, 14-16 |
+| `one-key-rmw`, attempts for each booking | 1.001, 1.000, 1.000 | 1.002, 1.002, 1.001 |
+| commits a second | 140, 43, 22 | 129, 43, 24 |
+
+The rates are mostly noise, though `crossing` was slower each time. Reading the code showed two small costs, neither of them timed. A first attempt's turn and part now differ in age, so `EarlierTurns` makes a note of nearly each, where it made none.
+And a read's patience is half of the time left for runs, where it was half of the call's, so a call with a deadline under about 5 s is refused as saturated a little sooner.
+
+**Mended.** The manual's program took full disks for silence, and said after its whole deadline that the outcome was unknown. And `status` said that no node answers when it had spent its 5 s on its own start. Given a fifth of the time to run, or less,
+the released command did so three times of three. It now asks once more, and then never did, except once with a tenth at a higher load.
+
+**Not tried:** repairs and tracing on real processes, a rolling upgrade under this load, backups beside it, and a node's memory under many large finishes.

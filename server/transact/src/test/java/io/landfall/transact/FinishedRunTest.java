@@ -25,6 +25,7 @@ class FinishedRunTest implements Cluster, Clocks {
     private final List<Call> steps = new ArrayList<>();
     private Outcome.Kind kind = Outcome.Kind.LOST;
     private long nowMicros = 1_000_000;
+    private long revision;
 
     @Test
     void everyCopyOfAFinishSubmitsUnderItsOwnNumberAndNoOther() {
@@ -126,6 +127,20 @@ class FinishedRunTest implements Cluster, Clocks {
         assertThat(ids.get(1)).isEqualTo(ids.get(0)).isNotEqualTo(ids.get(2));
     }
 
+    @Test
+    void eachCopyOfAGiveUpConfirmsItsReadsAndSparesAFinalLoss() {
+        Finish.Builder gaveUp = finish("b").setEnding(Finish.Ending.GAVE_UP);
+        gaveUp.addReadsBuilder().setCollection("c").addChecksBuilder().setKey("k");
+        revision = 5;
+        assertThat(answerTo(gaveUp).hasAgain()).isTrue();
+        assertThat(answerTo(gaveUp).hasAgain()).isTrue();
+        assertThat(steps).noneMatch(Call::hasDecline);
+
+        revision = 0;
+        answerTo(gaveUp);
+        assertThat(steps.getLast().getDecline().getUnlessFinal()).isTrue();
+    }
+
     private void assertRefused(Finish.Builder finish, String why) {
         assertThatThrownBy(() -> answerTo(finish)).isInstanceOf(BadRun.class).hasMessageContaining(why);
     }
@@ -149,7 +164,9 @@ class FinishedRunTest implements Cluster, Clocks {
     public void call(Call call, Consumer<Answer> answered) {
         steps.add(call);
         Answer.Builder answer = Answer.newBuilder();
-        if (kind == Outcome.Kind.KIND_UNSPECIFIED) {
+        if (call.hasRead()) {
+            answer.getReadBuilder().addEntriesBuilder().setRevision(revision);
+        } else if (kind == Outcome.Kind.KIND_UNSPECIFIED) {
             answer.setFailure(Steps.failure(Status.Code.NOT_FOUND, "unknown"));
         } else {
             answer.getOutcomeBuilder().setOutcome(kind).setReason(Reason.STALE).setRetryable(true);

@@ -51,7 +51,7 @@ final class EarlierTurns {
                         context.nanoTime()));
     }
 
-    /// The turn's part has come, and may yet lose. Most are first attempts that bring their own age, and need no note.
+    /// The turn's part has come, and may yet lose. A first attempt with the same age as its turn needs no note.
     void used(Turn turn, LivePart part) {
         Note note = noteOf(turn.name);
         if (note != null || part.header.id().attempt() > 1 || part.sinceMicros != turn.sinceMicros) {
