@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import json
+import os
 import random
 import time
 from pathlib import Path
@@ -10,7 +11,7 @@ from pathlib import Path
 from recording.census import PATIENCE_SECONDS
 from recording.load import Load, chance
 
-LANDFALL = Path(__file__).resolve().parents[3] / "landfall"
+LANDFALL = os.environ.get("AUDIT_CLIENT", Path(__file__).resolve().parents[3] / "landfall")
 CALLERS = {"Java": [LANDFALL, "java", "-Xmx1g", "-XX:ActiveProcessorCount=4", "-Dstdout.encoding=UTF-8",
                     Path(__file__).with_name("Transacts.java")],
            "Node.js": ["node", Path(__file__).with_name("transacts.mjs")]}
