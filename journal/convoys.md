@@ -530,3 +530,24 @@ With the simulator's usual faults and clients, only 180 of 3,428 commits were fu
 The seeds that mix everything form no convoys yet. With them, one of the first 16 failed, 950000000002 of that build: an erasure had not ended a minute after the healing, in a cluster that had grown to eleven nodes.
 It was still advancing, and waited 1 to 46 s at each node for the log to be trimmed. Whether convoys slow that trimming is not known.
 No seed has yet ended a convoy between a joint's listing and its row. Only `FusedTransactionTest` reaches that.
+
+## On real processes, by a tester
+
+A tester who had not written it read the code for races between loops, and found none. The runs were on one machine with four or five runnable threads for each core, so they say nothing of times.
+There a leader's loops look full, and the planner soon spread the cell: in the first run only a tenth was fused. So the second and third used a build in which `CellShape` never spreads for load.
+
+| Run | Fused, and not | Result |
+| --- | --- | --- |
+| `under-load --convoys --restore`, 6 faults | 10,727 and 100,541 | Every promise kept, and the restore equals its cut |
+| The same, 10 faults: the leader killed, paused, stopped, cut off and emptied, then its successor killed, then all five, mostly beside a stalled group | 29,697 and 37,423. Living leaders discarded 150 shares, and new ones inherited held shares 332 times | The same |
+| With `--tiny-log`, 5 faults: old disks in a power cut, paused followers, a hung disk, a killed leader, an erasure | 29,402 and 15,571 | Every promise kept, and no erased value in any file |
+| Four power cuts that dropped unsynced writes, two beside a stalled group, and then a start without the switch | Over 400 before each | All 3,344 confirmed transactions were whole, and no record was left |
+| Those folders exported, and imported from five copies and from three | | The same. `--in-doubt include` landed an unconfirmed block that lacked the stalled share, as open partials that it named |
+| From 0.3.0 with the switch on, one node back and forth, finalized, and the leader killed beside a stalled group | None before finalizing | All 37,736 were whole |
+| One group's rows damaged on one of three survivors, `give-up`, its members back, a drop and a drain | | All writers stopped, and went on within 4 s of the command. All 50,836 were whole |
+
+The audit's counts are sampled, and miss what a process did just before it was killed.
+
+**After `give-up` a backup does not finish,** and the group cannot be dropped. That is now a known issue. Snapshots and the cluster's stream go on.
+
+Not tried: a secured cluster, a short retention, a given-up ledger shard, a stalled group beside a drain, more than three loops, and more than a few hundred transactions a second.

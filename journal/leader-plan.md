@@ -89,3 +89,11 @@ A wrong guess: that wavering steal would cause no move after the first minute an
 - A machine that loses most of its CPU in a spread cell now sheds load over about a minute, and keeps a share. Before, it led nothing within seconds. For p99 that may be worse.
 - On a machine with three times as many runnable threads as cores, a cold gathered leader was shunned as late, and then its deputy. Its loops waited for cores, and did not look full. The limit of two ended that.
 - A leader that cannot form a convoy does not spread without the directory, and the deputy is not warmed up.
+
+## On real processes, by a tester
+
+Five nodes without convoys carried 200 or 300 bookings a second on an overloaded machine. A node that was paused, late, stopped, or whose log was slow or hung, led nothing within 6 s, and had its leaders back within 33 s. No term then changed in 15 s.
+Leaders followed a preferred zone, and left it when it died. A join and a drain worked among mixed builds.
+
+**A directory of 0.3.0 takes the earlier build's nodes for late,** once three nodes run this one. Those report a lateness of 0, which becomes its median. It then gives the other two nodes' homes away, unless some node is 30% busy: they led 1, 0, 22, 8 and 20 groups.
+After the last restart and finalizing they led 9 to 12 each. Measuring lateness only for that build's sake was not worth it, so the upgrade's page says what to expect.
