@@ -21,6 +21,7 @@ import io.landfall.backup.StoreException;
 import io.landfall.backup.Target;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,6 +37,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -236,6 +238,72 @@ class BucketBackupTest {
         run(false, rotation(null, MINUTE));
         assertThat(bucket.folders()).containsExactly("full-000003");
         assertRestores(bucket.folder(), 1);
+    }
+
+    /// Other tools name their folders by the month, and those read as damaged chains.
+    @ParameterizedTest
+    @ValueSource(strings = {"full-000001/notes.txt", "full-202612/dump.sql"})
+    void aFolderWithAnotherProgramsFileIsNotDeleted(String name) throws IOException {
+        Path path = temp.resolve("folder");
+        BackupFolder folder = new BackupFolder(path);
+        run(folder, true, Rotation.NONE, List.of());
+        Path file = path.resolve(name);
+        Files.createDirectories(file.getParent());
+        Files.writeString(file, "the only copy");
+        run(folder, true, Rotation.NONE, List.of());
+        old.pass(100);
+
+        assertThatThrownBy(() -> run(folder, false, rotation(null, MINUTE), List.of()))
+                .hasMessageContaining(file + " is no part of a backup");
+        assertThat(file).hasContent("the only copy");
+
+        Files.delete(file);
+        run(folder, false, rotation(null, MINUTE), List.of());
+        assertThat(folder.chains()).hasSize(1);
+    }
+
+    @Test
+    void anotherClustersChainThatIsCopiedInIsNotDeleted() throws IOException {
+        SimulatedBucket others = new SimulatedBucket(temp);
+        try (BackupScene other = new BackupScene(2)) {
+            var _ = Backup.run(other.access, others.folder(), false, SILENT, _ -> false);
+            var _ = Backup.run(other.access, others.folder(), true, SILENT, _ -> false);
+        }
+        others.objects.tailMap("full-000002").clear();
+        backUp(false);
+        old.pass(100);
+        backUp(true);
+        bucket.objects.headMap("full-000002").clear();
+        Runnable copyIn = () -> bucket.objects.putAll(others.objects);
+        Runnable step = this::commit;
+
+        follow(bucket.folder(), rotation(Duration.ofSeconds(3), MINUTE), copyIn, step, step, step, step);
+
+        assertThat(bucket.folders()).contains("full-000003");
+        assertThat(bucket.objects).containsAllEntriesOf(others.objects);
+    }
+
+    /// This build cannot tell whose it is, so `--full` begins a chain beside it.
+    @Test
+    void aChainOfALaterVersionIsNotDeleted() throws IOException {
+        Path path = temp.resolve("folder");
+        BackupFolder folder = new BackupFolder(path);
+        run(folder, true, Rotation.NONE, List.of());
+        Path manifest = path.resolve("full-000001/manifest");
+        ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(manifest));
+        bytes.put(1 + bytes.get(0), (byte) 99);
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes.array(), 0, bytes.limit() - Integer.BYTES);
+        Files.write(
+                manifest,
+                bytes.putInt(bytes.limit() - Integer.BYTES, (int) checksum.getValue())
+                        .array());
+        run(folder, true, Rotation.NONE, List.of());
+        old.pass(100);
+
+        assertThatThrownBy(() -> run(folder, false, rotation(null, MINUTE), List.of()))
+                .hasMessageContaining("a later version");
+        assertThat(manifest).exists();
     }
 
     @Test

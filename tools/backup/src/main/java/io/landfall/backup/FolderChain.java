@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -15,12 +16,14 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /// A chain's folder. Its files are appended to, and its manifest is replaced once they are synced.
 final class FolderChain implements StoredChain {
     static final String MANIFEST = "manifest";
 
+    private static final Pattern OWN_FILE = Pattern.compile(MANIFEST + "(\\.new)?|[0-9]{6}\\.data");
     private static final long FULL_FILE_BYTES = 256 << 20;
 
     private final Path folder;
@@ -54,6 +57,17 @@ final class FolderChain implements StoredChain {
 
     private Path file(int index) {
         return folder.resolve(String.format(Locale.ROOT, "%06d.data", index + 1));
+    }
+
+    /// Another program's folder may have a chain's name, and would pass for a damaged chain.
+    static void requireOnlyItsOwnFiles(Path folder) throws IOException {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(folder)) {
+            for (Path file : files) {
+                if (!OWN_FILE.matcher(String.valueOf(file.getFileName())).matches()) {
+                    throw new BackupException(file + " is no part of a backup, so its folder is not deleted; move it");
+                }
+            }
+        }
     }
 
     @Override

@@ -128,6 +128,7 @@ final class FolderStore implements ChainStore {
     @Override
     public void discard(String name) throws IOException {
         if (isFolder(path.resolve(name))) {
+            FolderChain.requireOnlyItsOwnFiles(path.resolve(name));
             Files.move(
                     path.resolve(name),
                     Files.createTempDirectory(path, HIDDEN).resolve(name),

@@ -49,10 +49,23 @@ public record Rotation(
             nextBegan = chain == null ? nextBegan : chain.first().millis();
         }
         for (ChainStore.Listed chain : earlier.subList(0, old)) {
+            requireOfTheSameCluster(chain, verified);
             folder.store.discard(chain.name());
             folder.store.sweep();
             reporter.say(
                     "Deleted " + chain.name() + ", which had no cut as late as " + Instant.ofEpochMilli(horizon) + ".");
+        }
+    }
+
+    /// A backup looks for other clusters' chains only when it starts, and passes over any that a later version wrote.
+    private static void requireOfTheSameCluster(ChainStore.Listed listed, Chain verified) {
+        try {
+            Chain chain = Chain.open(listed.opener().get());
+            if (!chain.cluster().equals(verified.cluster())) {
+                throw new BackupException(chain + " is a backup of another cluster; move it elsewhere");
+            }
+        } catch (BackupException.Damaged _) {
+            // It belongs to no cluster any more, and may hold values that have been erased.
         }
     }
 }
