@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.landfall.api.BackupRequest;
@@ -15,9 +16,11 @@ import io.landfall.api.Reason;
 import io.landfall.api.Retention;
 import io.landfall.backup.Backup;
 import io.landfall.backup.BackupFolder;
+import io.landfall.backup.Chain;
 import io.landfall.backup.ClusterAccess;
 import io.landfall.backup.Restore;
 import io.landfall.backup.RestorePlan;
+import io.landfall.backup.Rotation;
 import io.landfall.backup.Soundness;
 import io.landfall.backup.Target;
 import io.landfall.core.directory.Catalog;
@@ -105,6 +108,37 @@ class OutageBackupTest {
         assertThat(restored.restore(folder, new Target.Latest())).containsAll(paid);
         assertThat(paid).allMatch(id -> restored.add(id, "money").getReason() == Reason.UNDONE);
         assertThat(restored.counter("later")).isZero();
+    }
+
+    /// As with many busy collections. The outcomes that are saved meanwhile keep the old chain ahead of the new one.
+    @Test
+    void aNewFullBackupTakesOverThoughEachTryIsSlow() {
+        Stopwatch waited = Stopwatch.createUnstarted();
+        AtomicInteger taken = new AtomicInteger();
+        AtomicInteger paid = new AtomicInteger();
+        isUnanswered = step -> {
+            // The first two cuts are for the follower's start and for the draft's verification.
+            if (!step.hasTakeCut() || taken.incrementAndGet() <= 2) {
+                return false;
+            }
+            old.commit("paid-" + paid.incrementAndGet(), "money");
+            if ((waited.isRunning() ? waited : waited.start()).elapsed().toSeconds() < 7) {
+                return true;
+            }
+            waited.reset();
+            return false;
+        };
+        Rotation rotation = SimulatedBucket.rotation(Duration.ofSeconds(1), null);
+        Predicate<Chain> isTheFirst = chain -> chain.name().equals("full-000001");
+
+        Future<?> follower = threads.submit(
+                () -> Backup.run(new Patient(), new BackupFolder(folder), false, rotation, SILENT, isTheFirst));
+        await(follower::isDone);
+        kill();
+
+        assertThat(follower).succeedsWithin(Duration.ZERO);
+        assertThat(restored.restore(folder, new Target.Latest())).isEmpty();
+        assertThat(restored.counter("money")).isEqualTo(1 + paid.get());
     }
 
     @Test

@@ -29,6 +29,9 @@ final class Rotator implements AutoCloseable {
     private @Nullable NextFull next;
     private Instant notBefore = Instant.MIN;
 
+    /// Doubles with each try that outlasts it. With many busy collections, every try would otherwise do so.
+    private Duration beforeStandingBy = BEFORE_STANDING_BY;
+
     Rotator(ClusterAccess cluster, BackupFolder folder, Rotation rotation, Reporter reporter) {
         this.cluster = cluster;
         this.folder = folder;
@@ -72,6 +75,7 @@ final class Rotator implements AutoCloseable {
         if (next == null) {
             if (deleting.isDone() && now.isAfter(notBefore) && rotation.isFullDue(chain, now)) {
                 next = new NextFull(cluster, folder, chain, reporter);
+                beforeStandingBy = BEFORE_STANDING_BY;
                 reporter.say("A new full backup begins. Until it is verified, " + chain.name() + " goes on.");
             }
             return Optional.empty();
@@ -81,8 +85,12 @@ final class Rotator implements AutoCloseable {
             return Optional.empty();
         }
         long bytes = copier.bytes();
-        ChainCopier.CopiedCut cut = standby.get(draft::copyANewCut, BEFORE_STANDING_BY);
-        if (cut.point().cut() <= chain.last().cut() || !copier.closeAt(bytes)) {
+        ChainCopier.CopiedCut cut = standby.get(draft::copyANewCut, beforeStandingBy);
+        if (cut.point().cut() <= chain.last().cut()) {
+            return Optional.empty();
+        }
+        if (!copier.closeAt(bytes)) {
+            beforeStandingBy = beforeStandingBy.multipliedBy(2);
             return Optional.empty();
         }
         Chain published = draft.publish(cut);
