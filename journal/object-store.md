@@ -59,7 +59,7 @@ One quiet 32-core machine held the five nodes, the command and SeaweedFS, with o
 | The last cut's age at the median, s | 1.3 | 1.3 | 1.2 |
 | At most, s. The aim is 5: **missed** | 6.8 | 8.4 | 9.1 |
 
-The runs kept no timeline, so we do not know whether the peak is the follower's start or a new chain's takeover. The takeover is the suspect: the old chain gets no cut while the draft copies its last stretch.
+The runs kept no timeline, so we do not know whether the peak is the follower's start or a new chain's takeover. The takeover was the suspect, since the old chain gets no cut while the draft copies its last stretch. [A tester's runs](#what-a-tester-found) point elsewhere.
 
 | `speed.sh 100 800 200`: 927 MB, whole commands, MB/s | A folder | A bucket |
 | --- | --- | --- |
@@ -75,6 +75,36 @@ Our own time limits cut off one restore from a folder, and each from a bucket. S
 - A check that the store honours `If-None-Match` raised a false alarm when another writer deleted the draft that it was using. It now skips drafts.
 - A draft whose newest object was damaged counted as a later chain, and made the good one look as if it had lost its end.
 - A sweep took an empty listing for a deleted chain, listed again, and deleted a good one. Sixteen stray objects did the same. It now needs the mark itself.
+
+## What a tester found
+
+**`--keep` deleted what was not its own.** Any old folder called `full-` and six digits counted as a damaged chain, so another program's `full-202612` went, with all that was in it. So did a chain that a later version wrote,
+and another cluster's that was copied in beside a follower. Deleting now stops at each of these, and says so. A chain that is only damaged still goes, since it may hold erased values.
+
+**A slow cluster's new chain never took over.** After 5 s of the draft's last copy, the follower takes it for an outage and saves outcomes to the old chain, which spoils that try. If every cut takes that long, nothing is rotated or deleted, and nothing says so.
+Reading found it, and a test with slow cuts showed it. The wait now doubles with each try that is spoiled. The price is that an outage which begins during such a try has its outcomes saved that much later.
+
+**The age's peak was not at a takeover.** These runs were on a machine with a load of over 100, at 1,500 bookings a second, so they show the shape and not the size.
+The age was 9 to 16 s while the benchmark loaded its keys and the nodes were cold, before any draft had begun. Across the takeover, which came after the load, it stayed under 2 s.
+A cut costs two calls in a row for each collection that changed, a page and its anchor, with 12 collections at once. With 300 that is 50 round trips, and the age peaks at about twice their time.
+Two followers of one cluster, one of them changed to ask 48 at once, took these times for the 300 collections of one cut:
+
+| Bookings' p50 | 12 at once | 48 at once |
+| --- | --- | --- |
+| 250 to 620 ms | 3.1 to 4.5 s | 0.8 to 1.6 s |
+| About 20 ms | 0.3 to 0.8 s | 0.1 to 0.3 s |
+
+The limit stays at 12, since nobody has measured what such bursts cost bookings, and a page may have a megabyte. Returning the anchor with the page would halve the calls instead.
+The quiet machine's peak has still not been placed in time. Its nodes were untrained, and its watch began before the keys were loaded, so the start is now the suspect.
+
+**A failure of `RestoreModelTest` was the scene's.** A booking and its rival both had holds of 1 s under a stall of 4 s more, so the last unit went to whichever COMMIT was resent first. The rival led by about 35 ms.
+With the pauses varied by up to half a second, the booking won 64 of 120 times. With a hold of 10 s for the rival, it won none.
+
+**What held.** A follower with a `backup` token followed a secured cluster under load, and rotated every 8 s. Meanwhile the store and a node were each killed and paused, followers were killed five times, three of them during a draft,
+and one was paused while a second deleted its chain. The restored cluster had all 38,452 confirmed transactions, by key and by name. A wrong key, another cluster, wrong credentials, and a `$TMPDIR` that was missing or could not take the file were each refused in words, and left no file.
+A path with spaces, `%20`, `?`, `#` and `é` worked, and so did a bucket's root. Neither narrow token could read a key, write or administer over HTTP. Reading the cipher found nothing.
+
+Not tried: any store but SeaweedFS, TLS to the store, the systemd unit, an upgrade under a follower, erasure in a real bucket, a kill between the two writes of a takeover on real processes, and a backup of over 200 MB.
 
 ## The library
 
