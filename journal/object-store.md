@@ -100,6 +100,9 @@ The quiet machine's peak has still not been placed in time. Its nodes were untra
 **A failure of `RestoreModelTest` was the scene's.** A booking and its rival both had holds of 1 s under a stall of 4 s more, so the last unit went to whichever COMMIT was resent first. The rival led by about 35 ms.
 With the pauses varied by up to half a second, the booking won 64 of 120 times. With a hold of 10 s for the rival, it won none.
 
+That change shifted the draws, and the model then found a false "old copies of its disks". A new chain began with the catalog from before its predecessor got its last outcomes, and a collection was created in between.
+If the backup was killed before it had saved a later catalog, its chain lacked a name that the older one had, and a restore refused the two. It now begins with the newer catalog.
+
 **What held.** A follower with a `backup` token followed a secured cluster under load, and rotated every 8 s. Meanwhile the store and a node were each killed and paused, followers were killed five times, three of them during a draft,
 and one was paused while a second deleted its chain. The restored cluster had all 38,452 confirmed transactions, by key and by name. A wrong key, another cluster, wrong credentials, and a `$TMPDIR` that was missing or could not take the file were each refused in words, and left no file.
 A path with spaces, `%20`, `?`, `#` and `é` worked, and so did a bucket's root. Neither narrow token could read a key, write or administer over HTTP. Reading the cipher found nothing.
