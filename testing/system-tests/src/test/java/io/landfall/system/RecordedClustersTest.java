@@ -64,6 +64,37 @@ class RecordedClustersTest {
         });
     }
 
+    @Test
+    void aConvoyThatWasCutOffKeepsItsWholeBlocksAndNoOtherInItsFoldersAndItsExports(@TempDir Path dir)
+            throws IOException {
+        Path archive = Path.of("src/test/resources/formats/convoy.tar.gz").toAbsolutePath();
+        unpack(archive, dir);
+        RecordedCluster.run(archive, dir, RecordedClustersTest::assertOnlyWholeBlocks);
+
+        unpack(archive, Files.createDirectories(dir));
+        try (Stream<Path> files = Files.walk(dir.resolve("export"))) {
+            load(
+                    dir.resolve("new"),
+                    Stream.concat(
+                            Stream.of("import"),
+                            files.filter(Files::isRegularFile).sorted()),
+                    RecordedClustersTest::assertOnlyWholeBlocks);
+        }
+    }
+
+    private static void assertOnlyWholeBlocks(LocalCluster nodes) {
+        Http node = new Http(nodes.node(0).api());
+        for (String collection : List.of("orders", "capacity")) {
+            assertThat(node.post("/v1/collections/" + collection + "/scan", "{}")
+                            .ok()
+                            .findValuesAsText("key"))
+                    .contains("saved", "logged")
+                    .doesNotContain("split");
+        }
+        assertThat(node.get("/v1/transactions/logged").body()).contains("COMMITTED");
+        assertThat(node.get("/v1/transactions/split").body()).doesNotContain("COMMITTED");
+    }
+
     @ParameterizedTest
     @MethodSource("archivesWithBackups")
     void itRestoresTheirBackups(Path archive, @TempDir Path dir) throws IOException {
@@ -86,17 +117,23 @@ class RecordedClustersTest {
         }
     }
 
-    /// Runs the command on a new cluster.
     private static void assertLoads(Path recorded, Stream<Object> command) throws IOException {
         assertThat(recorded).content().contains("state/sum", "reserved 2 of lane/1");
-        Path dir = recorded.resolveSibling("new");
+        load(
+                recorded.resolveSibling("new"),
+                command,
+                nodes -> assertAnswers(new Http(nodes.node(0).api()), recorded));
+    }
+
+    /// Runs the command on a new cluster.
+    private static void load(Path dir, Stream<Object> command, RecordedCluster.Use check) throws IOException {
         Command.landfall("cluster", "up", "--dir", dir, "--base-port", FreePorts.base())
                 .succeeded();
         LocalCluster nodes = LocalCluster.open(dir);
         try {
             Command.landfall(Stream.concat(command, Stream.of("--dir", dir)).toArray())
                     .succeeded();
-            assertAnswers(new Http(nodes.node(0).api()), recorded);
+            check.on(nodes);
         } finally {
             NodeLogs.collectAndDestroy(nodes);
         }
