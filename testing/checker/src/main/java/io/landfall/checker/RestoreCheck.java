@@ -112,7 +112,7 @@ public final class RestoreCheck {
             findings.require(
                     !dossier.isFinal()
                             || (now.getOutcome() == told.getOutcome()
-                                    && reasonsAfterRestore(told).contains(now.getReason())
+                                    && reasonsAfterRestore(dossier).contains(now.getReason())
                                     && now.getTime().equals(told.getTime())),
                     "%s has become %s",
                     told,
@@ -135,11 +135,12 @@ public final class RestoreCheck {
 
     /// A repair is too late exactly if its partial is closed in the restored cluster too. An expired name does not
     /// tell.
-    private Set<Reason> reasonsAfterRestore(Outcome told) {
+    private Set<Reason> reasonsAfterRestore(Dossier dossier) {
+        Outcome told = dossier.outcome();
         if (told.getReason() != Reason.PARTIAL_CLOSED) {
             return Set.of(told.getReason());
         }
-        String name = told.getId().substring(0, told.getId().indexOf('~'));
+        String name = dossier.repairedName();
         Answer answer =
                 ask(Call.newBuilder().setLookup(OutcomeRequest.newBuilder().setId(name)));
         if (answer.getFailure().getCode() == Status.Code.OUT_OF_RANGE.value()) {
