@@ -420,6 +420,34 @@ class BucketBackupTest {
         assertThat(textIn(path)).contains("booking-1").doesNotContain("hush");
     }
 
+    @Test
+    void anUnfinishedFullBackupThatMissedANewCollectionStopsNoRestore() {
+        backUp(false);
+        SimulatedAccess dying = old.newAccess();
+        AtomicBoolean isDescribed = new AtomicBoolean();
+        dying.afterStep = answer -> {
+            if (answer.hasCatalog()) {
+                if (isDescribed.getAndSet(true)) {
+                    throw new SimulatedAccess.Killed();
+                }
+                old.access.create("late");
+                old.commit("first", "late");
+                backUp(false);
+            }
+            return answer;
+        };
+        assertThatThrownBy(() -> Backup.run(dying, bucket.folder(), true, SILENT, _ -> false))
+                .isInstanceOf(SimulatedAccess.Killed.class);
+        assertThat(chains()).map(Chain::isFinished).containsExactly(true, false);
+
+        verify(bucket.folder());
+        try (BackupScene restored = new BackupScene(2)) {
+            assertThat(BackupScene.restore(restored.access, bucket.folder(), new Target.Latest()))
+                    .isEmpty();
+            assertThat(restored.counter("late")).isEqualTo(1);
+        }
+    }
+
     /// Two chains, of which the second overlaps the first. Never record it again: users' buckets hold this form.
     @Test
     void theFirstStoredFormStillOpens() throws IOException {
