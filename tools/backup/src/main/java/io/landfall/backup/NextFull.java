@@ -54,6 +54,11 @@ final class NextFull implements AutoCloseable {
         return copier.copySeenCut(true);
     }
 
+    /// The predecessor's errands may have saved a newer catalog, which adds no page.
+    boolean lacksACollection() {
+        return !predecessor.manifest.isContinuedBy(draft.manifest.catalog);
+    }
+
     /// @param cut was taken after the predecessor's last page was added, and its writer is closed
     Chain publish(ChainCopier.CopiedCut cut) throws IOException {
         draft.manifest.firstCut = cut.point().cut();

@@ -86,7 +86,7 @@ final class Rotator implements AutoCloseable {
         }
         long bytes = copier.bytes();
         ChainCopier.CopiedCut cut = standby.get(draft::copyANewCut, beforeStandingBy);
-        if (cut.point().cut() <= chain.last().cut()) {
+        if (cut.point().cut() <= chain.last().cut() || draft.lacksACollection()) {
             return Optional.empty();
         }
         if (!copier.closeAt(bytes)) {
