@@ -506,7 +506,7 @@ Both builds were from before the credits of admission.
 At 30,000 a second 1,606,000 transactions were fused. The 300 that were not are as many as loaded its keys.
 
 **Fusing did not reach 60,000 a second.** At its ceiling the leader's four loops were about 53% busy, no thread of a node was full, and the generator had about one core. So the likely limit is the client's one stream, which now carries every call.
-The prototype ran with four. That is a guess until it is measured with `--streams 4`. The loops took 53 µs a booking, so four of them would be full at about 75,000 a second.
+The prototype ran with four. [With `--streams 4`](credits-and-convoys-timed.md) it still fell short of 60,000. The loops took 53 µs a booking, so four of them would be full at about 75,000 a second.
 
 The fused run at 30,000 also had one stall of 7 s, in which all five nodes used little CPU. Nothing was lost, no transaction took two rounds for it, and it is unexplained. 5,000 a second was not measured.
 
