@@ -67,7 +67,7 @@ class RecordedClustersTest {
     @Test
     void aConvoyThatWasCutOffKeepsItsWholeBlocksAndNoOtherInItsFoldersAndItsExports(@TempDir Path dir)
             throws IOException {
-        Path archive = Path.of("src/test/resources/formats/convoy.tar.gz").toAbsolutePath();
+        Path archive = Path.of("src/test/resources/formats/convoys/15.tar.gz").toAbsolutePath();
         unpack(archive, dir);
         RecordedCluster.run(archive, dir, RecordedClustersTest::assertOnlyWholeBlocks);
 
