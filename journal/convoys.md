@@ -512,6 +512,8 @@ The fused run at 30,000 also had one stall of 7 s, in which all five nodes used 
 
 ### What failed: spacing the blocks
 
+[The code](experiments/convoy/spaced-blocks.patch) is kept as a patch.
+
 A share costs five members an entry however little it holds, so I expected larger blocks to relieve the leader. The least gap between blocks was changed every 7 s within the run at 30,000.
 
 | Gap | Wait | Each loop's share of a core | The four followers, in cores |

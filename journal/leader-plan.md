@@ -71,7 +71,7 @@ So it costs nothing that three runs can show. Neither 60,000 a second nor the fa
 ## The ledger's pace stays
 
 `LedgerPace` was to go. Without it, two mixes of `LastingOverloadTest` commit exactly 40 times in their worst ten seconds, and the test demands more. Twelve seeds gave 40 to 49, so the test's own seed is the worst of them.
-That is no reason to lower a limit, and the pace was left in.
+That is no reason to lower a limit, and the pace was left in. [The deletion](experiments/no-ledger-pace.patch) is kept as a patch.
 
 ## What failed
 
