@@ -4,6 +4,7 @@ import io.landfall.bench.traffic.Arrivals;
 import io.landfall.bench.traffic.Crossing;
 import io.landfall.bench.traffic.Demand;
 import io.landfall.bench.traffic.Drawn;
+import io.landfall.bench.traffic.Marketplaces;
 import io.landfall.bench.traffic.OneCollection;
 import io.landfall.bench.traffic.OneKey;
 import io.landfall.bench.traffic.Op;
@@ -40,7 +41,7 @@ final class TrafficOptions {
             names = "--workload",
             paramLabel = "NAME",
             description =
-                    "tidewell (the default), shippers, drawn, hot-parts, moving-hot, one-collection, one-key-add, one-key-rmw, crossing, sell-out or small.")
+                    "tidewell (the default), marketplaces, shippers, drawn, hot-parts, moving-hot, one-collection, one-key-add, one-key-rmw, crossing, sell-out or small.")
     String workload = "tidewell";
 
     @Option(names = "--rate", paramLabel = "R", description = "Bookings a second, on average (default: 1000).")
@@ -78,6 +79,13 @@ final class TrafficOptions {
 
     @Option(names = "--collections", paramLabel = "N", description = "For Tidewell: a multiple of 5 (default: 300).")
     int collections = 300;
+
+    @Option(
+            names = "--marketplaces",
+            paramLabel = "N",
+            description = "For marketplaces: how many share the collections (default: one for each 300).")
+    @Nullable
+    Integer marketplaces;
 
     /// Lets a retention prune the run's outcomes. Its effect on speed was not measured by itself. Off, because
     /// the IDs then depend on the clock, and a pruned outcome cannot be checked. Turn it on against a cluster
@@ -132,6 +140,9 @@ final class TrafficOptions {
         require(
                 clients == null || !(workload.equals("shippers") || isDrawn()),
                 "this workload has reads of its own: give a --rate");
+        require(
+                marketplaces == null || workload.equals("marketplaces"),
+                "--marketplaces is for --workload marketplaces");
         require(figures.isEmpty() || isDrawn(), "--set is for --workload drawn");
         require(
                 trace == null || (rate == null && clients == null),
@@ -153,6 +164,7 @@ final class TrafficOptions {
         return switch (workload) {
             case "tidewell" ->
                 new Tidewell(arrivals, collections, uniform ? new Heat.None() : new Heat.Fixed(), reservation);
+            case "marketplaces" -> new Marketplaces(arrivals, marketplaces(), collections, reservation);
             case "shippers" -> new Shippers(arrivals, collections, reservation, shippers);
             case "drawn" -> new Drawn(arrivals, demand());
             case "hot-parts" -> new Tidewell(arrivals, collections, new Heat.ThreeCollections(), reservation);
@@ -190,8 +202,8 @@ final class TrafficOptions {
         if (isDrawn()) {
             return "%s %s %s %s".formatted(demand().summary().shape(), rate(), ramp, seconds());
         }
-        return "%s %s %s %s %d %b %b %d"
-                .formatted(workload, rate(), ramp, seconds(), collections, uniform, add, shippers);
+        return "%s %s %s %s %d %d %b %b %d"
+                .formatted(workload, rate(), ramp, seconds(), collections, marketplaces(), uniform, add, shippers);
     }
 
     double seconds() {
@@ -208,6 +220,11 @@ final class TrafficOptions {
             case "crossing" -> 20;
             default -> 0;
         };
+    }
+
+    private int marketplaces() {
+        int usual = Marketplaces.USUAL_COLLECTIONS;
+        return marketplaces != null ? marketplaces : collections % usual == 0 ? collections / usual : 0;
     }
 
     private double rate() {

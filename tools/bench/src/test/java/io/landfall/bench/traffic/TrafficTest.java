@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -57,6 +58,29 @@ class TrafficTest {
                 .toList();
         assertThat(share(parts, part -> part.collection().matches("(orders|capacity|invoices)-000")))
                 .isCloseTo(0.4, within(0.01));
+    }
+
+    @Test
+    void oneBookingInTenReservesItsFirstLaneInAnotherMarketplace() {
+        Marketplaces traffic = new Marketplaces(new Arrivals(1_000, 1), 4, 1_200, Op.Kind.RMW);
+        List<Booking> bookings = Stream.generate(traffic::next).limit(50_000).toList();
+
+        assertThat(traffic.collections()).hasSize(1_200).doesNotHaveDuplicates();
+        assertThat(share(bookings, booking -> touches(booking, "m2-orders-.*"))).isCloseTo(0.25, within(0.01));
+        assertThat(share(bookings, booking -> touches(booking, "m.-capacity-00[012]")))
+                .isCloseTo(0.4, within(0.01));
+        assertThat(share(bookings, booking -> !marketOf(booking, 1).equals(marketOf(booking, 0))))
+                .isCloseTo(0.1, within(0.01));
+        assertThat(bookings)
+                .allMatch(booking -> IntStream.range(2, booking.parts().size())
+                        .allMatch(part -> marketOf(booking, part).equals(marketOf(booking, 0))));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> new Marketplaces(new Arrivals(1_000, 1), 7, 300, Op.Kind.RMW))
+                .withMessageContaining("a multiple of --marketplaces");
+    }
+
+    private static String marketOf(Booking booking, int part) {
+        return booking.parts().get(part).collection().substring(0, 2);
     }
 
     @Test
