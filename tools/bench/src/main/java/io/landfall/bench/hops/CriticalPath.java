@@ -39,28 +39,38 @@ final class CriticalPath {
             path.reach(Leg.READ, read.getNanos());
         });
         path.reach(Leg.READ_BACK, booking.submitted());
-        int staged = last(ofAttempt, Place.STAGED_RECEIVED, ANY_GROUP)
-                .map(Hop::getGroup)
-                .orElse(0);
-        int committed = last(ofAttempt, Place.COMMITTED_RECEIVED, ANY_GROUP)
-                .map(Hop::getGroup)
-                .orElse(0);
         boolean whole = path.reach(Leg.SUBMIT_OUT, ofAttempt, Place.SUBMIT_ARRIVED, ANY_GROUP)
                 && path.reach(Leg.SUBMIT_TO_LOOP, ofAttempt, Place.SUBMIT_STARTED, ANY_GROUP)
                 && path.reach(Leg.TO_COORDINATOR, ofAttempt, Place.SUBMIT_RECEIVED, ANY_GROUP)
-                && path.reach(Leg.LOOKUP, ofAttempt, Place.PEND_SENT, staged)
-                && path.reach(Leg.PEND, ofAttempt, Place.PEND_RECEIVED, staged)
-                && path.reach(Leg.BEFORE_STAGING, ofAttempt, Place.STAGE_ROUND_BEGAN, staged)
-                && path.reach(Leg.STAGING, ofAttempt, Place.STAGED_SENT, staged)
-                && path.reach(Leg.STAGED, ofAttempt, Place.STAGED_RECEIVED, staged)
-                && path.reach(Leg.BEGIN, ofAttempt, Place.COMMIT_SENT, committed)
-                && path.reach(Leg.COMMIT, ofAttempt, Place.COMMIT_RECEIVED, committed)
-                && path.reach(Leg.BEFORE_COMMITTING, ofAttempt, Place.COMMIT_ROUND_BEGAN, committed)
-                && path.reach(Leg.COMMITTING, ofAttempt, Place.COMMITTED_SENT, committed)
-                && path.reach(Leg.COMMITTED, ofAttempt, Place.COMMITTED_RECEIVED, committed)
-                && path.reach(Leg.TO_GATEWAY, ofAttempt, Place.SUBMIT_ANSWERED, ANY_GROUP);
+                && (wasFused(ofAttempt)
+                        ? path.reach(Leg.FUSED, ofAttempt, Place.SUBMIT_ANSWERED, ANY_GROUP)
+                        : path.followTwoRounds(ofAttempt));
         path.reach(Leg.ANSWER, booking.answered());
         return whole ? Optional.of(path) : Optional.empty();
+    }
+
+    /// A loop forgets its oldest hops first, so one that still knows of the submit also knows of each PEND.
+    private static boolean wasFused(List<Hop> hops) {
+        return last(hops, Place.PEND_SENT, ANY_GROUP).isEmpty();
+    }
+
+    private boolean followTwoRounds(List<Hop> hops) {
+        int staged =
+                last(hops, Place.STAGED_RECEIVED, ANY_GROUP).map(Hop::getGroup).orElse(0);
+        int committed = last(hops, Place.COMMITTED_RECEIVED, ANY_GROUP)
+                .map(Hop::getGroup)
+                .orElse(0);
+        return reach(Leg.LOOKUP, hops, Place.PEND_SENT, staged)
+                && reach(Leg.PEND, hops, Place.PEND_RECEIVED, staged)
+                && reach(Leg.BEFORE_STAGING, hops, Place.STAGE_ROUND_BEGAN, staged)
+                && reach(Leg.STAGING, hops, Place.STAGED_SENT, staged)
+                && reach(Leg.STAGED, hops, Place.STAGED_RECEIVED, staged)
+                && reach(Leg.BEGIN, hops, Place.COMMIT_SENT, committed)
+                && reach(Leg.COMMIT, hops, Place.COMMIT_RECEIVED, committed)
+                && reach(Leg.BEFORE_COMMITTING, hops, Place.COMMIT_ROUND_BEGAN, committed)
+                && reach(Leg.COMMITTING, hops, Place.COMMITTED_SENT, committed)
+                && reach(Leg.COMMITTED, hops, Place.COMMITTED_RECEIVED, committed)
+                && reach(Leg.TO_GATEWAY, hops, Place.SUBMIT_ANSWERED, ANY_GROUP);
     }
 
     /// If a message was sent again, its first copy counts.

@@ -11,6 +11,7 @@ enum Leg {
     SUBMIT_OUT("submit: client to node", Cause.CLIENT),
     SUBMIT_TO_LOOP("submit: API thread to loop", Cause.MESSAGES),
     TO_COORDINATOR("submit: gateway to coordinator", Cause.MESSAGES),
+    FUSED("checked and committed in one round", Cause.ROUNDS),
     LOOKUP("coordinator looks up the ID", Cause.DECIDING),
     PEND("PEND to the collection", Cause.MESSAGES),
     BEFORE_STAGING("admission, until the round begins", Cause.DECIDING),
