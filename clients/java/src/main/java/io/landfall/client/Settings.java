@@ -44,6 +44,9 @@ public final class Settings implements Cloneable {
     int maxOpenCalls = 400_000;
     int streamsPerNode = 1;
 
+    /** A second. With the application's own work, a call takes a thread about 10 µs. This leaves room for bursts. */
+    int callsPerStream = 50_000;
+
     @Nullable
     Duration linger;
 
@@ -144,7 +147,7 @@ public final class Settings implements Cloneable {
         return copy;
     }
 
-    /** Each stream has its own connection. 1 by default. */
+    /** Each stream has its own connection. By default a node has one, and up to five while it is sent very many calls. */
     public Settings withStreamsPerNode(int streamsPerNode) {
         Settings copy = clone();
         copy.streamsPerNode = positive(streamsPerNode);

@@ -30,6 +30,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 
@@ -43,6 +45,11 @@ final class ScriptedNode extends LandfallGrpc.LandfallImplBase implements AutoCl
 
     /** The cluster that each session asked for, or an empty string. */
     final List<String> meantFor = new CopyOnWriteArrayList<>();
+
+    /** The sessions that have carried a call other than a ping, and those that have yet to end. */
+    final Set<Object> usedSessions = ConcurrentHashMap.newKeySet();
+
+    final Set<Object> openSessions = ConcurrentHashMap.newKeySet();
 
     /** What the script was asked. */
     final List<Call> calls = new CopyOnWriteArrayList<>();
@@ -154,6 +161,7 @@ final class ScriptedNode extends LandfallGrpc.LandfallImplBase implements AutoCl
 
     @Override
     public StreamObserver<Calls> session(StreamObserver<Answers> answers) {
+        openSessions.add(answers);
         return new StreamObserver<>() {
             @Override
             public void onNext(Calls message) {
@@ -167,6 +175,9 @@ final class ScriptedNode extends LandfallGrpc.LandfallImplBase implements AutoCl
                 lingerMicros = message.getLingerMicros();
                 for (Call call : message.getCallsList()) {
                     boolean isPing = call.getRequestCase() == Call.RequestCase.REQUEST_NOT_SET;
+                    if (!isPing) {
+                        usedSessions.add(answers);
+                    }
                     Answer.Builder answer = isPing
                             ? failure(Status.Code.INVALID_ARGUMENT)
                                     .setRoute(route.toBuilder()
@@ -182,10 +193,13 @@ final class ScriptedNode extends LandfallGrpc.LandfallImplBase implements AutoCl
             }
 
             @Override
-            public void onError(Throwable broken) {}
+            public void onError(Throwable broken) {
+                openSessions.remove(answers);
+            }
 
             @Override
             public void onCompleted() {
+                openSessions.remove(answers);
                 answers.onCompleted();
             }
         };
