@@ -35,7 +35,7 @@ final class VitalsMeter {
     /// Call at least once for each report.
     void sample() {
         stolen.accept(loops.getFirst().stolenShare());
-        busiest.accept(loops.stream().mapToDouble(Loop::ownStrain).max().orElseThrow());
+        busiest.accept(loops.stream().mapToDouble(Loop::fullness).max().orElseThrow());
         if (formsConvoys) {
             var _ = meters.counts().thenAccept(latest -> counts = latest);
         }

@@ -133,6 +133,8 @@ class WhoLeadsTest {
     void aFullLeaderIsNotSickAndItsCellIsSpreadUntilItHasRested() {
         int leader = gather();
         host(leader).machine.busyShare = 0.95;
+        scene().pass(4.1);
+        assertThat(led()).as("it may be a burst").containsOnlyKeys(leader);
         await("spread", 4, () -> ledByTheLiving() == 5);
         host(leader).machine.busyShare = 0;
 

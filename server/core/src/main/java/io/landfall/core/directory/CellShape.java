@@ -34,7 +34,11 @@ final class CellShape {
     /// Of the leader and the deputy. A lone loop has the sockets too, and no room for a whole cell.
     private static final int FEWEST_LOOPS = 2;
 
-    private static final int FULL_PERCENT = 90;
+    private static final int FULL_PERCENT = 75;
+
+    /// Spreading costs seconds of cold code, so a leader first has this long to work off a burst or a pause.
+    private static final long FULL_NANOS = SECONDS.toNanos(5);
+
     private static final double LEAST_FUSED_SHARE = 0.9;
 
     /// With fewer transactions a second, one node carries them easily in two rounds too.
@@ -72,6 +76,7 @@ final class CellShape {
     private final NodeReports reports;
     private final long periodNanos;
     private final Spell unrewarding = new Spell();
+    private final Spell full = new Spell();
     private final Spell outdone = new Spell();
     private final Spell suitable = new Spell();
     private boolean isByRole;
@@ -188,11 +193,14 @@ final class CellShape {
 
     private boolean hasCeasedToPay(int leader, List<Node> nodes, long nowNanos) {
         double transactions = reports.transactions(nodes);
-        boolean isFull = reports.vitals(leader).busiestLoopPercent() >= FULL_PERCENT;
+        // Two rounds take more CPU than one, so they carry more only if they bring other machines' cores into use.
+        boolean isFull = reports.vitals(leader).busiestLoopPercent() >= FULL_PERCENT
+                && nodes.stream().map(Node::machine).distinct().count() > 1;
         boolean fusesTooFew =
                 transactions >= BUSY_TRANSACTIONS && reports.fused(nodes) < LEAST_FUSED_SHARE * transactions;
         boolean isWarm = nowNanos - leaderChangedNanos >= WARMING_UP_NANOS;
-        return unrewarding.hasLasted(isWarm && (isFull || fusesTooFew), LASTING_NANOS, nowNanos);
+        boolean isOutgrown = full.hasLasted(isWarm && isFull, FULL_NANOS, nowNanos);
+        return unrewarding.hasLasted(isWarm && fusesTooFew, LASTING_NANOS, nowNanos) || isOutgrown;
     }
 
     private void spreadFor(double load, long nowNanos) {

@@ -19,6 +19,7 @@ class CellShapeTest {
     private int perSecond = 10_000;
     private int mostOfOneNode = Integer.MAX_VALUE;
     private double fusedShare = 1;
+    private int machines = Integer.MAX_VALUE;
 
     @Test
     void theBestMachineLeadsAndKeepsItsPlaceInANewTerm() {
@@ -75,6 +76,27 @@ class CellShapeTest {
     }
 
     @Test
+    void aLeaderThatIsFullForAFewSecondsKeepsItsCell() {
+        mostOfOneNode = 80_000;
+        Fleet fleet = fleet(5);
+        fleet.runMinutes(1);
+        perSecond = 90_000;
+        fleet.runPeriods(4);
+        perSecond = 60_000;
+        fleet.runMinutes(1);
+        assertThat(leaders).hasSize(1);
+    }
+
+    @Test
+    void nodesThatShareOneMachineAreNotSpreadForLoad() {
+        machines = 1;
+        mostOfOneNode = 80_000;
+        perSecond = 90_000;
+        fleet(5).runMinutes(5);
+        assertThat(leaders).hasSize(1);
+    }
+
+    @Test
     void transactionsThatDoNotFuseSpreadItOnlyIfTheyAreMany() {
         fusedShare = 0.5;
         perSecond = 500;
@@ -88,7 +110,7 @@ class CellShapeTest {
     }
 
     private Fleet fleet(int nodes) {
-        Fleet fleet = new Fleet(found(nodes, id -> node(id, "z" + id % 3, "m" + id), 4, 20));
+        Fleet fleet = new Fleet(found(nodes, id -> node(id, "z" + id % 3, "m" + id % machines), 4, 20));
         fleet.useLoops(4);
         fleet.periodSeconds = 1;
         fleet.leader = (group, live) ->

@@ -39,8 +39,7 @@ final class NodeHealth {
 
     private static final double WITHOUT_ROOM = 0.45;
 
-    /// The directory spreads a gathered cell whose leader is this busy. Below that, nothing else would end its
-    /// delays.
+    /// A gathered cell's leader that is this busy is late for its own work, which is the directory's business.
     private static final double FULL = 0.9;
 
     private final int self;
