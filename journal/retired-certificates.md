@@ -31,9 +31,22 @@ The first row makes an automatic refusal unsafe for availability, and the last t
 
 An empty node has the list from its folder, so the fifth row above is closed. The fourth is why this is a command, and no part of `drain`.
 
-**Left.** Clients do not read the list, so the last row stands: the holder must also answer at an address that a client dials. The command and the manual say so. Nothing shows in one place which nodes have the list; each logs it.
+**Left.** Nothing shows in one place which nodes have the list; each logs it.
 
 **Tests.** `AuthorityTest`, `PeerTlsTest` and `RenewalTest`.
 
 **A tester's check,** on five real nodes, four of which shared a wildcard certificate. The fifth was cut off when it was revoked, and came back with a new certificate. Writes went on at each step of the manual's change of the shared one.
 The new folder already has the list, which the manual did not say. Each of the tests failed with the check of a handshake, or the closing of connections, taken out, but `RenewalTest` was not run so.
+
+## The list in the clients
+
+At first only nodes read the list. So whoever had a retired key, and could answer at an address that a client dials, was sent that client's token. Clients now read the `revoked.txt` beside their CA file.
+
+| Client | How | Rejected |
+| --- | --- | --- |
+| Java, and so every command | A trust manager that adds one check to the JDK's | |
+| Node.js | `checkServerIdentity` | |
+| Python | It makes a handshake with the `ssl` module, checks that certificate, and gives it to gRPC as the only one to trust | grpcio 1.71 has no hook and takes no list. A check without the pin would let the holder pass the first handshake on to a real node, and take the second |
+
+The Python client pays that second handshake only once the list has a line. A revoked node counts as unreachable, so one that is still among a client's addresses fails no call.
+`SecuredConformanceTest` has the same scene for all three and for `status`. Open connections are not closed, and plain HTTP callers have no way to read the list.

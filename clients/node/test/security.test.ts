@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { execFileSync, spawn } from "node:child_process";
-import { readFileSync, rmSync, writeFileSync } from "node:fs";
+import { mkdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { type AddressInfo, connect as dial, createServer } from "node:net";
 import { test, type TestContext } from "node:test";
 import tls from "node:tls";
@@ -76,6 +76,18 @@ test("each connection trusts the last CA file that could be read", async (t) => 
   await assert.doesNotReject(renewed.listCollections());
   rmSync(caFile);
   await assert.doesNotReject(bereft.listCollections());
+});
+
+test("the list of revoked nodes beside the CA file is read for each connection", async (t) => {
+  mkdirSync(`${dir}/listed`);
+  writeFileSync((process.env.LANDFALL_CA = `${dir}/listed/ca.crt`), ca);
+  const landfall = connect(t, { token, deadlineMs: 8000 });
+  writeFileSync(`${dir}/listed/revoked.txt`, "127.0.0.1 2100-01-01T00:00");
+  assert.throws(() => connect(t, { token }), /revoked.txt\) is damaged/);
+  delete process.env.LANDFALL_CA;
+  writeFileSync(`${dir}/listed/revoked.txt`, "127.0.0.1 2100-01-01T00:00:00Z\nlocalhost 2100-01-01T00:00:00Z\n");
+
+  await assert.rejects(landfall.listCollections(), /is revoked/);
 });
 
 test("both certificates are trusted however they were joined", async (t) => {

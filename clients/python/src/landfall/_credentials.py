@@ -10,6 +10,7 @@ from typing import TypeAlias
 import grpc
 
 from landfall._errors import Code, LandfallError
+from landfall._revoked import RevokedList
 
 Token: TypeAlias = str | Callable[[], str]
 File: TypeAlias = str | os.PathLike[str]
@@ -40,6 +41,7 @@ class Credentials:
         self._token = _token_from_environment() if token is None else token
         self._ca_file = ca_file
         self._ca = None if ca_file is None else _read_ca(ca_file)
+        self._revoked = None if ca_file is None else RevokedList(Path(ca_file))
 
     def channel_to(self, address: str) -> grpc.Channel:
         target = f"dns:///{address}"  # Or a host named "unix" would be taken for a scheme.
@@ -48,6 +50,10 @@ class Credentials:
         if self._ca_file is not None and os.path.isfile(self._ca_file):  # A pipe would block a second reader.
             with contextlib.suppress(OSError, ValueError):  # The file is being replaced, or was a temporary one.
                 self._ca = _read_ca(self._ca_file)
+        if self._ca is not None and self._revoked is not None and self._revoked.has_any():
+            answered, certificate = self._revoked.vet(address, self._ca)
+            options = [*_CHANNEL_OPTIONS, ("grpc.default_authority", address)]
+            return grpc.secure_channel(f"dns:///{answered}", grpc.ssl_channel_credentials(certificate), options)
         return grpc.secure_channel(target, grpc.ssl_channel_credentials(self._ca), _CHANNEL_OPTIONS)
 
     def headers(self) -> list[tuple[str, str]]:

@@ -20,9 +20,12 @@ import java.io.UncheckedIOException;
 import java.net.SocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -59,7 +62,8 @@ public final class Credentials {
     }
 
     /**
-     * @param ca the cluster's {@code ca.crt}, or null to trust the JDK's authorities. It is read again whenever a connection opens
+     * @param ca the cluster's {@code ca.crt}, or null to trust the JDK's authorities. It is read again whenever a connection opens,
+     *     and so is a {@code revoked.txt} beside it
      * @param token asked whenever a connection opens, so that it can give the successor of a token that has run out.
      *     It must not block for long.
      */
@@ -163,6 +167,9 @@ public final class Credentials {
             return Optional.of(String.valueOf(status.getDescription()));
         }
         for (Throwable cause = status.getCause(); cause != null; cause = cause.getCause()) {
+            if (cause instanceof RevokedList.Revoked) {
+                return Optional.of(String.valueOf(cause.getMessage()));
+            }
             if (cause instanceof CertificateException) {
                 return Optional.of(
                         "its certificate is not trusted, has expired, or names another host: check that this is the cluster's ca.crt");
@@ -179,35 +186,45 @@ public final class Credentials {
     }
 
     private static Supplier<ChannelCredentials> rereading(@Nullable Path ca) {
-        AtomicReference<ChannelCredentials> latest = new AtomicReference<>(trusting(ca));
+        if (ca == null) {
+            return TlsChannelCredentials::create;
+        }
+        var authorities = authoritiesIn(ca);
+        var revoked = new RevokedList(ca);
+        AtomicReference<ChannelCredentials> latest = new AtomicReference<>(trusting(authorities, revoked));
         return () -> latest.updateAndGet(earlier -> {
             try {
                 // A pipe gives its content once, and then blocks whoever opens it.
-                return ca == null || Files.isRegularFile(ca) ? trusting(ca) : earlier;
+                return Files.isRegularFile(ca) ? trusting(authoritiesIn(ca), revoked) : earlier;
             } catch (UncheckedIOException | IllegalArgumentException e) {
                 return earlier; // The file is being replaced, or was a temporary one.
             }
         });
     }
 
-    private static ChannelCredentials trusting(@Nullable Path ca) {
-        if (ca == null) {
-            return TlsChannelCredentials.create();
+    private static ChannelCredentials trusting(Collection<? extends Certificate> authorities, RevokedList revoked) {
+        try {
+            return TlsChannelCredentials.newBuilder()
+                    .trustManager(new NodeTrust(authorities, revoked))
+                    .build();
+        } catch (GeneralSecurityException | IOException e) {
+            throw new IllegalStateException(e);
         }
+    }
+
+    private static Collection<? extends Certificate> authoritiesIn(Path ca) {
         try (PushbackInputStream in = new PushbackInputStream(Files.newInputStream(ca), BYTE_ORDER_MARK.length)) {
             byte[] start = in.readNBytes(BYTE_ORDER_MARK.length);
             if (!Arrays.equals(start, BYTE_ORDER_MARK)) {
                 in.unread(start);
             }
             byte[] content = CaFile.blocksOf(in.readAllBytes(), ca);
-            if (CertificateFactory.getInstance("X.509")
-                    .generateCertificates(new ByteArrayInputStream(content))
-                    .isEmpty()) {
+            var authorities =
+                    CertificateFactory.getInstance("X.509").generateCertificates(new ByteArrayInputStream(content));
+            if (authorities.isEmpty()) {
                 throw new CertificateException("the file is empty");
             }
-            return TlsChannelCredentials.newBuilder()
-                    .trustManager(new ByteArrayInputStream(content))
-                    .build();
+            return authorities;
         } catch (IOException e) {
             throw unreadable(ca, e);
         } catch (CertificateException e) {

@@ -10,6 +10,9 @@ import io.landfall.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -79,6 +82,40 @@ class SecuredConformanceTest {
                         .as(mistake)
                         .startsWith("UNAUTHENTICATED")
                         .doesNotContain("eyJ")));
+    }
+
+    @Test
+    void aRevokedCertificateIsRefusedAndALaterOneOfItsHostIsNot() throws Exception {
+        X509Certificate served;
+        try (var files = Files.walk(LocalCluster.authorityIn(dir).resolve("nodes"));
+                var in = Files.newInputStream(files.filter(file -> file.endsWith("node.crt"))
+                        .findFirst()
+                        .orElseThrow())) {
+            served = (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
+        }
+        Object host = served.getSubjectAlternativeNames().iterator().next().get(1);
+        Instant start = served.getNotBefore().toInstant();
+        String admin = token("authority/admin.token");
+        String earlier = caBeside("earlier", "gone.example " + start + "\r\n" + host + " " + start.minusSeconds(1));
+        String revoked = caBeside("revoked", "gone.example " + start + "\n" + host + " " + start + "\n");
+
+        play(every.of(plain.withCredentials(earlier, admin)), client -> client.call("create", unique("vetted")));
+        var hasty = new ClientDriver.Settings(plain.nodes(), 15_000, null, null);
+        play(
+                every.of(hasty.withCredentials(revoked, admin)),
+                client -> assertThat(client.error("create", "never")).contains("revoked"));
+        Path adminFile = dir.resolve("authority/admin.token");
+        var status = landfall("status", "--cluster", plain.nodes(), "--ca", revoked, "--token-file", adminFile);
+        assertThat(status.out() + status.err()).contains("is revoked in");
+        var damaged = landfall(
+                "status", "--cluster", plain.nodes(), "--ca", caBeside("cut", host + " 20"), "--token-file", adminFile);
+        assertThat(damaged.err()).contains("revoked.txt is damaged");
+    }
+
+    private static String caBeside(String folder, String revoked) throws IOException {
+        Path own = Files.createDirectories(dir.resolve(folder));
+        Files.writeString(own.resolve("revoked.txt"), revoked);
+        return Files.copy(Path.of(caOf("authority")), own.resolve("ca.crt")).toString();
     }
 
     /// Here, since it needs the same cluster.
