@@ -113,7 +113,7 @@ The released clients could not do that: once they had sent a decline, the call e
 | Confirm every give-up by a transaction whose ID all copies share | It makes each sold-out on one key a write, and a pending check still splits the copies |
 | Let the ledger refuse a decline once a later attempt exists | It needs a cluster version, and a throw writes no attempt |
 | Answer `PENDING` in place of the error or the loss | It hides a true answer, and the caller's next step is the same |
-| **Say so in the manual** | Nothing lands, the decline rests on reads that held, and a second delivery can always do the same |
+| Say so in the manual | Chosen at first: nothing lands, and the decline rests on reads that held. But the caller's answer was still wrong, so [it was mended](#a-decline-stands-for-one-attempt) |
 
 **Hot keys,** with both builds running at once on a crowded machine, three times. Neither starved a booking. On `one-key-rmw` both refused most callers as saturated.
 
@@ -132,3 +132,13 @@ And a read's patience is half of the time left for runs, where it was half of th
 the released command did so three times of three. It now asks once more, and then never did, except once with a tenth at a higher load.
 
 **Not tried:** repairs and tracing on real processes, a rolling upgrade under this load, backups beside it, and a node's memory under many large finishes.
+
+## A decline stands for one attempt
+
+A late submit is harmless because it names an attempt, which its call shuts out before it reports a loss. A decline named none. From cluster version 16 it does, and the ledger refuses it once that attempt or a later one is lost.
+The objection above was that a throw writes no attempt. It now resolves one, but only if the call's state says that a run may have sent a decline as that attempt. So a plain throw still writes nothing.
+
+The price is one more run for a call that gives up under a name which earlier calls have lost: its node cannot tell it from a late copy. Reading each loss's caller would save that run, except after a resolve, which records none. It would take a lookup for each loss, and was not built.
+
+**Why the simulator had missed it.** It sent late copies of finishes, but a late copy reads late too, and revisions never come back. The copy must confirm its reads *early* and decline late. So a stray copy is now often sent first, and one of its steps is held up for up to 0.5 s.
+The checker requires that no call which was told `rethrow` or a retryable loss has declined its name. The simulated callers also send `MISREAD`, `ABANDONED` and `FAILED`. `LateGiveUpTest` scripts the scene.

@@ -319,18 +319,29 @@ class LandfallTest {
     @Test
     void aRetryableLossLeadsToANewAttemptOfTheSameAge() {
         answer(loss("b", Reason.STALE, true), loss("b~2", Reason.BUSY, true), outcome("b~3", COMMITTED));
-        long before = System.currentTimeMillis() * 1_000;
-        assertThat(connect().transact("b", LandfallTest::increment).id()).isEqualTo("b~3");
+        ScriptedNode node = nodes.get(0);
+        node.wallMicros = 1_000_000_000;
+        node.hearsAtOnce = true;
+        Landfall landfall = connect();
+        long beforeNanos = System.nanoTime();
+        var outcome = landfall.transact("b", tx -> {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+            increment(tx);
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+        });
+        long tookMicros = (System.nanoTime() - beforeNanos) / 1_000;
+        assertThat(outcome.id()).isEqualTo("b~3");
         assertThat(submitted()).containsExactly("b", "b~2", "b~3");
-        assertThat(calls().get(0).getRead().getTurn().getSinceMicros())
-                .isBetween(before - 1_000, System.currentTimeMillis() * 1_000);
-        assertThat(calls().subList(1, calls().size()))
+        long readMicros = node.requests.get(0).getRead().getRun().getElapsedMicros();
+        assertThat(readMicros).isGreaterThanOrEqualTo(20_000);
+        assertThat(node.requests.get(1).getTransact().getRun().getElapsedMicros())
+                .isBetween(readMicros + 20_000, tookMicros - 80_000);
+        assertThat(calls())
                 .map(call -> call.hasRead()
                         ? call.getRead().getTurn().getSinceMicros()
                         : call.getSubmit().getSinceMicros())
-                .hasSize(5)
-                .doesNotContain(0L)
-                .containsOnly(calls().get(1).getSubmit().getSinceMicros());
+                .hasSize(6)
+                .containsOnly(node.wallMicros);
         assertThat(calls().get(1).getSubmit().getParts(0).getChecksList())
                 .containsExactly(Check.newBuilder().setKey("k").setRevision(7).build());
     }

@@ -71,6 +71,11 @@ final class ScriptedNode extends LandfallGrpc.LandfallImplBase implements AutoCl
     /** What it tells a ping. */
     volatile long wallMicros;
 
+    /** Whether its clock shows just the time at which a run sent its request: {@link #wallMicros} and the call's age. */
+    volatile boolean hearsAtOnce;
+
+    private volatile long elapsedMicros;
+
     volatile Route route = Route.getDefaultInstance();
 
     /** How long each message takes to arrive, a ping too. */
@@ -82,12 +87,12 @@ final class ScriptedNode extends LandfallGrpc.LandfallImplBase implements AutoCl
     private final Clocks clocks = new Clocks() {
         @Override
         public long nanoTime() {
-            return System.nanoTime();
+            return hearsAtOnce ? 0 : System.nanoTime();
         }
 
         @Override
         public long nowMicros() {
-            return wallMicros != 0 ? wallMicros : System.currentTimeMillis() * 1_000;
+            return wallMicros != 0 ? wallMicros + elapsedMicros : System.currentTimeMillis() * 1_000;
         }
     };
 
@@ -128,6 +133,12 @@ final class ScriptedNode extends LandfallGrpc.LandfallImplBase implements AutoCl
 
     private Answer.Builder serve(Call call) {
         requests.add(call);
+        if (hearsAtOnce) {
+            elapsedMicros = (call.hasRead()
+                            ? call.getRead().getRun()
+                            : call.getTransact().getRun())
+                    .getElapsedMicros();
+        }
         if (call.getRead().hasRun()) {
             return step(call.toBuilder()
                     .setRead(TurnPolicy.plain(call.getRead(), clocks.nowMicros()))

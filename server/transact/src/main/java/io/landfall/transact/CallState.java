@@ -33,9 +33,13 @@ final class CallState {
     private static final int TORN_RUNS = 4;
     private static final int FAILED_CHECK = 5;
     private static final int LOCKED = 6;
+    private static final int DECLINING = 15;
 
     /// Of the attempt that a run is submitted as.
     int number = 1;
+
+    /// The latest attempt that a request of this call may have sent a decline as, or 0.
+    int declining;
 
     /// When the call began, or 0 if no node has dated it yet.
     long sinceMicros;
@@ -81,6 +85,7 @@ final class CallState {
         for (int tag; (tag = in.readTag()) != 0; ) {
             switch (tag) {
                 case NUMBER << 3 -> number = count(in);
+                case DECLINING << 3 -> declining = count(in);
                 case SINCE << 3 -> sinceMicros = in.readInt64();
                 case LOSSES << 3 -> losses = count(in);
                 case TORN_RUNS << 3 -> tornRuns = count(in);
@@ -112,6 +117,9 @@ final class CallState {
             out.writeInt64(SINCE, sinceMicros);
             out.writeUInt32(LOSSES, losses);
             out.writeUInt32(TORN_RUNS, tornRuns);
+            if (declining != 0) {
+                out.writeUInt32(DECLINING, declining);
+            }
             for (long digest : failedChecks) {
                 out.writeFixed64(FAILED_CHECK, digest);
             }

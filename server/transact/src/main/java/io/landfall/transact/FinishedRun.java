@@ -197,6 +197,7 @@ public final class FinishedRun {
         }
         if (insertThatWouldFailAgain(outcome) instanceof PartOutcome insert) {
             state.number++;
+            walk.mayDecline();
             onInsertRefused(insert, outcome.getPartsList());
         } else if (expectationWouldFailAgain(outcome)) {
             walk.onKnown(outcome, () -> steps.answer(outcome));
@@ -256,7 +257,7 @@ public final class FinishedRun {
                 .setNote(insert.getKey() + " in " + insert.getCollection() + " exists.")
                 .build();
         if (!reads.dependsOnAnything()) {
-            walk.decline(completed(why), refused);
+            walk.decline(completed(why), refused, reruns::atOnce);
             return;
         }
         check.readKey(insert.getCollection(), insert.getKey(), revision -> {
@@ -280,7 +281,8 @@ public final class FinishedRun {
     /// A check that no run can pass may stand for an old copy of the data, so the name is not declined on it.
     private void declineIfReadsHeld(Declined given, List<PartOutcome> refused) {
         Declined why = completed(given);
-        check.ifReadsHeld(() -> walk.decline(why, refused), hopeless -> {
+        walk.mayDecline();
+        check.ifReadsHeld(() -> walk.decline(why, refused, reruns::atOnce), hopeless -> {
             check.releaseTurns();
             walk.loseAsStale("The name was not declined (" + why.getNote() + "), because the function keeps expecting "
                     + (hopeless.key().isEmpty() ? "" : hopeless.key() + " in ") + hopeless.collection()

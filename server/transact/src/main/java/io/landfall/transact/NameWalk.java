@@ -1,5 +1,6 @@
 package io.landfall.transact;
 
+import static io.grpc.Status.Code.FAILED_PRECONDITION;
 import static io.grpc.Status.Code.INVALID_ARGUMENT;
 import static io.grpc.Status.Code.NOT_FOUND;
 import static io.grpc.Status.Code.OUT_OF_RANGE;
@@ -153,10 +154,17 @@ final class NameWalk {
         });
     }
 
+    /// Another copy of this request may decline the name, even if this one finds that it should not.
+    void mayDecline() {
+        state.declining = isRepair() ? 0 : state.number;
+    }
+
     /// The ledger answers with whatever decided the name, which may be an earlier or a racing call.
     ///
     /// @param refused the parts of the attempt that showed the cause, which tell the caller the key
-    void decline(Declined why, List<PartOutcome> refused) {
+    /// @param next runs if the present attempt was lost already. Only the client knows whether an earlier call lost
+    ///     it, or whether this is a late copy that its own call has shut out.
+    void decline(Declined why, List<PartOutcome> refused, Runnable next) {
         if (isRepair()) {
             // Its partial still needs a repair, so the name must stay open.
             settle(loss(Reason.DECLINED)
@@ -169,11 +177,18 @@ final class NameWalk {
                 .setName(name)
                 .setWhy(why)
                 .setUnlessFinal(true)
+                .setAttempt(state.number)
                 .setCallId(callId)
                 .setFingerprint(fingerprint);
         steps.ask(begun().setDecline(request), decided -> {
             Outcome outcome = decided.getOutcome();
-            if (decided.hasFailure()) {
+            Fate fate = decided.getFailure().getFate();
+            if (codeOf(decided.getFailure()) == FAILED_PRECONDITION
+                    && fate.getState() == State.LOST
+                    && fate.getFinalLoss().isEmpty()) {
+                state.number = Math.max(state.number + 1, numberOf(fate.getNextId()));
+                next.run();
+            } else if (decided.hasFailure()) {
                 onRefused(decided.getFailure());
             } else if (outcome.getDeclined().equals(why)) {
                 steps.answer(outcome.toBuilder().addAllParts(refused).build());
@@ -181,6 +196,10 @@ final class NameWalk {
                 steps.answer(outcome);
             }
         });
+    }
+
+    private int numberOf(String id) {
+        return id.length() > name.length() ? Integer.parseInt(id.substring(name.length() + 1)) : 1;
     }
 
     /// For the ledger's refusal of this very name.
@@ -206,7 +225,7 @@ final class NameWalk {
             } else if (!fate.getFinalLoss().isEmpty()) {
                 followFinalLoss(fate.getFinalLoss(), () -> fail(failure));
             } else if (fate.getState() == State.STATE_UNSPECIFIED || fate.getState() == State.LOST) {
-                fail(failure);
+                failOnceNoDeclineCanCome(failure);
             } else {
                 followHolder(
                         fate,
@@ -215,6 +234,17 @@ final class NameWalk {
                         "The name belongs to a transaction that this token may not see. Never send it again.");
             }
         });
+    }
+
+    /// That decline may also have come first, so the name is looked up again. A token that may not resolve the
+    /// attempt could not decline either.
+    private void failOnceNoDeclineCanCome(Failure failure) {
+        if (state.declining == state.number) {
+            state.declining = 0;
+            steps.ask(begun().setResolve(about(id())), _ -> failUnlessDecided(failure));
+        } else {
+            fail(failure);
+        }
     }
 
     void runOutOfTime(String why) {

@@ -27,7 +27,7 @@ public final class HistoryFile {
             header.addProperty("only_crashes", history.conditions().onlyCrashes());
             header.addProperty("true_clocks", history.conditions().trueClocks());
             header.addProperty("retention", history.conditions().retention());
-            header.addProperty("upgrade", history.conditions().upgrade());
+            header.addProperty("first_version", history.conditions().firstVersion());
             header.addProperty("full_disks", history.conditions().fullDisks());
             header.addProperty("healed", history.healedNanos());
             out.append(header.toString()).append('\n');
@@ -85,7 +85,7 @@ public final class HistoryFile {
                     header.get("only_crashes").getAsBoolean(),
                     header.get("true_clocks").getAsBoolean(),
                     header.has("retention") && header.get("retention").getAsBoolean(),
-                    header.has("upgrade") && header.get("upgrade").getAsBoolean(),
+                    header.has("first_version") ? header.get("first_version").getAsInt() : Conditions.NEWEST,
                     header.has("full_disks") && header.get("full_disks").getAsBoolean()));
             history.healed(header.get("healed").getAsLong());
             return history;

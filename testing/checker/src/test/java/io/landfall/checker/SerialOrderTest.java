@@ -139,7 +139,7 @@ class SerialOrderTest {
         assertThat(examples("partials-need-rival")).anyMatch(example -> example.contains("victim"));
         assertThat(examples("true-refusals")).anyMatch(example -> example.startsWith("victim"));
 
-        conditions = conditions.withUpgrade(true);
+        conditions = conditions.withFirstVersion(13);
         assertThat(examples("partials-need-rival")).isEmpty();
         assertThat(examples("true-refusals")).noneMatch(example -> example.startsWith("victim"));
     }

@@ -1,5 +1,10 @@
 package io.landfall.simulator;
 
+import static io.landfall.api.Call.RequestCase.DECLINE;
+import static io.landfall.api.Call.RequestCase.READ;
+import static io.landfall.api.Call.RequestCase.RESOLVE;
+import static io.landfall.api.Call.RequestCase.SUBMIT;
+
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.ChangesRequest;
@@ -45,25 +50,29 @@ final class Calls {
         send(world.pick(running.isEmpty() ? cluster.members() : running), call, done);
     }
 
-    /// For a copy of a finish whose answer nobody goes by. Only its steps are recorded.
+    /// For a copy of a finish whose answer nobody goes by. Only its steps are recorded. Its first step of one
+    /// kind is held up, as if its node had stalled just then.
     void sendStray(Call.Builder finish) {
         List<Host> running = cluster.answering();
-        exchange(world.pick(running.isEmpty() ? cluster.members() : running), finish, _ -> {});
+        Exchange stray = exchange(world.pick(running.isEmpty() ? cluster.members() : running), finish, _ -> {});
+        stray.heldUp = world.pick(List.of(DECLINE, DECLINE, SUBMIT, RESOLVE, READ));
     }
 
     void send(Host host, Call.Builder call, Consumer<Operation> done) {
-        exchange(host, call, operation -> {
+        var _ = exchange(host, call, operation -> {
             diary.add(operation);
             done.accept(operation);
         });
     }
 
-    private void exchange(Host host, Call.Builder call, Consumer<Operation> done) {
+    private Exchange exchange(Host host, Call.Builder call, Consumer<Operation> done) {
         if (call.getDeadlineMillis() == 0) {
             call.setDeadlineMillis(world.pick(List.of(100, 500, 2000, 4000)));
         }
         open++;
-        new Exchange(host, withCluster(call.setTag(++tags).build(), host), done).start();
+        var exchange = new Exchange(host, withCluster(call.setTag(++tags).build(), host), done);
+        exchange.start();
+        return exchange;
     }
 
     /// A simulated client knows one cluster only, so its revisions are that one's, unless it says otherwise.
@@ -123,6 +132,7 @@ final class Calls {
         private final Consumer<Operation> done;
         private final long startNanos = world.nowNanos();
         private final List<Call> openSteps = new ArrayList<>(0);
+        private Call.@Nullable RequestCase heldUp;
         private int answers;
         private boolean ended;
 
@@ -141,7 +151,7 @@ final class Calls {
             var nodeService = host.nodeService();
             process.after(latencyNanos(), () -> {
                 if (call.hasTransact()) {
-                    finish(nodeService);
+                    finish(process, nodeService);
                 } else {
                     nodeService.call(List.of(call), this::answered);
                 }
@@ -150,17 +160,23 @@ final class Calls {
         }
 
         /// It arrives encoded, as in a session. Each of its steps is recorded as a call of its own.
-        private void finish(NodeService node) {
+        private void finish(SimulatedProcess process, NodeService node) {
             CallRunner front = node.runnerFor(Requester.NODE);
             CallRunner recording = (steps, answers) -> steps.forEach(step -> {
                 Call made = plain(step.message());
                 openSteps.add(made);
-                front.run(List.of(step), answer -> {
+                Runnable run = () -> front.run(List.of(step), answer -> {
                     if (openSteps.remove(made)) {
                         diary.add(new Operation(host.id(), startNanos, world.nowNanos(), made, answer.message()));
                     }
                     answers.accept(answer);
                 });
+                if (made.getRequestCase() == heldUp) {
+                    heldUp = null;
+                    process.after(world.random().nextLong(GRACE_NANOS / 2), run);
+                } else {
+                    run.run();
+                }
                 if (ended) {
                     recordOpenSteps();
                 }

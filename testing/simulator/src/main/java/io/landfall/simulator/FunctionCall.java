@@ -39,6 +39,7 @@ final class FunctionCall {
     private final long runsNanos;
     private ByteString state = ByteString.EMPTY;
     private int runs;
+    private boolean gaveUp;
 
     FunctionCall(World world, Calls calls, SimulatedWorkload workload, String name, Function function) {
         this.world = world;
@@ -105,9 +106,15 @@ final class FunctionCall {
 
     private Finish.Builder decide(List<Entry> seen) {
         Finish.Builder finish = Finish.newBuilder();
+        if (world.chance(0.1)) {
+            Ending rare = world.pick(List.of(Ending.FAILED, Ending.MISREAD, Ending.ABANDONED));
+            return finish.setEnding(rare).addAllReads(checksOf(seen));
+        }
         if (function.otherEnding != Ending.RETURNED && world.chance(0.5)) {
             finish.getWhyBuilder().setNote("run " + runs + " of " + callId);
-            return finish.setEnding(function.otherEnding).addAllReads(checksOf(seen));
+            Ending ending = gaveUp && world.chance(0.5) ? Ending.THREW : function.otherEnding;
+            gaveUp |= ending == Ending.GAVE_UP;
+            return finish.setEnding(ending).addAllReads(checksOf(seen));
         }
         var transaction = finish.getTransactionBuilder().setAtomic(function.atomic);
         transaction.addAllParts(checksOf(seen));
@@ -149,7 +156,15 @@ final class FunctionCall {
 
     private void send(Finish.Builder finish) {
         Finish whole = finish.setRun(thisRun()).setCallId(callId).build();
-        send(whole, 1);
+        if (world.chance(whole.getEnding() == Ending.GAVE_UP ? 0.5 : 0.1)) {
+            // It stops waiting for its first copy, and goes by the next.
+            calls.sendStray(Call.newBuilder().setTransact(whole));
+            world.after(
+                    world.random().nextLong(100_000_000),
+                    () -> send(finish.setRun(thisRun()).build(), 1));
+        } else {
+            send(whole, 1);
+        }
         if (world.chance(0.2)) {
             world.after(world.random().nextLong(world.pick(List.of(5_000_000L, 300_000_000L))), () -> {
                 if (!workload.hasStopped()) {

@@ -65,7 +65,7 @@ public final class RivalFacts {
     /// A loss may expire before the collection can ask about it.
     private boolean mayCountAsLanded(Dossier rival) {
         return rival.outcome().getOutcome() != Outcome.Kind.LOST
-                || facts.conditions().upgrade()
+                || facts.conditions().lostRivalsOvertake()
                 || (facts.conditions().retention() && rival.isTimed());
     }
 

@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toMap;
 
+import io.grpc.Status;
+import io.landfall.api.Failure;
 import io.landfall.api.Finish;
 import io.landfall.api.Outcome;
 import io.landfall.api.Outcome.Kind;
@@ -31,6 +33,17 @@ final class FunctionsEnd extends Promise {
     @Override
     public void check(Facts facts, Findings findings) {
         Map<String, List<Dossier>> attempts = facts.names().stream().collect(toMap(Name::name, Name::attempts));
+        Map<Caller, Operation> declines = facts.operations().stream()
+                .filter(step -> step.call().getDecline().getAttempt() != 0
+                        && step.outcome().getReason() == Reason.DECLINED
+                        && !step.outcome().getReplay())
+                .collect(toMap(
+                        step -> new Caller(step.id(), step.call().getDecline().getCallId()),
+                        step -> step,
+                        (first, _) -> first));
+        Map<Long, List<Operation>> failedSteps = facts.operations().stream()
+                .filter(step -> step.heard().hasFailure() && !step.call().hasTransact())
+                .collect(groupingBy(Operation::startNanos));
         facts.operations().stream()
                 .filter(operation -> operation.call().hasTransact())
                 .collect(groupingBy(FunctionsEnd::callerOf, LinkedHashMap::new, toList()))
@@ -39,6 +52,16 @@ final class FunctionsEnd extends Promise {
                     for (Operation finish : finishes) {
                         checkAnswer(facts, finish, ofName, findings);
                         checkDecline(facts, finish, finishes, findings);
+                        checkError(finish, failedSteps.getOrDefault(finish.startNanos(), List.of()), findings);
+                        if (declines.get(caller) instanceof Operation decline
+                                && !facts.conditions().declinesComeLate()) {
+                            findings.require(
+                                    !leavesTheNameOpen(finish),
+                                    "%s was told %s, yet its own %s declined the name",
+                                    finish,
+                                    finish.heard(),
+                                    decline);
+                        }
                     }
                 });
     }
@@ -48,9 +71,44 @@ final class FunctionsEnd extends Promise {
         return new Caller(finish.getRun().getName(), finish.getCallId());
     }
 
+    private static boolean leavesTheNameOpen(Operation finish) {
+        return isRethrown(finish)
+                || (finish.outcome().getOutcome() == Kind.LOST
+                        && finish.outcome().getRetryable());
+    }
+
+    /// The answer to an abandoned run says nothing about its name.
+    private static boolean isRethrown(Operation finish) {
+        return finish.heard().getRethrow() && finish.call().getTransact().getEnding() != Finish.Ending.ABANDONED;
+    }
+
+    /// An error is one of its steps', which are judged, or one of the two that the walk gives by itself to a
+    /// sound finish: that its time is out, or that a key is saturated.
+    ///
+    /// @param steps those that failed. A step is recorded with its finish's start.
+    private static void checkError(Operation finish, List<Operation> steps, Findings findings) {
+        if (!finish.heard().hasFailure()) {
+            return;
+        }
+        Failure told = finish.heard().getFailure();
+        long tookMillis = (finish.endNanos() - finish.startNanos()) / 1_000_000;
+        findings.require(
+                steps.stream()
+                                .map(step -> step.heard().getFailure())
+                                .anyMatch(given -> given.getCode() == told.getCode()
+                                        && given.getMessage().equals(told.getMessage()))
+                        || (finish.failedWith(Status.Code.UNAVAILABLE)
+                                && !told.getEndsCall()
+                                && tookMillis >= finish.call().getDeadlineMillis() / 2)
+                        || (finish.failedWith(Status.Code.RESOURCE_EXHAUSTED) && told.hasSaturatedKey()),
+                "%s was told %s, which no step had met",
+                finish,
+                told);
+    }
+
     private static void checkAnswer(Facts facts, Operation finish, List<Dossier> attempts, Findings findings) {
         Outcome told = finish.heard().getOutcome();
-        boolean threw = finish.heard().getRethrow();
+        boolean threw = isRethrown(finish);
         for (Dossier attempt : attempts) {
             boolean landed = hasLanded(attempt.outcome())
                     || attempt.parts().stream()
