@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class NodeChooser {
     private static final int RANDOM_TRIES = 4;
+    private static final int NAMES_FOR_A_BLIND_ONE = 256;
 
     private final Supplier<List<Link>> links;
     private final List<Link> given;
@@ -88,6 +89,26 @@ final class NodeChooser {
         }
     }
 
+    /**
+     * Where the collections have several leaders nothing can fuse, and any shard will do. So it will now and then
+     * anyway, since only a shard's answers say that its leader has changed.
+     */
+    String nameNear(String prefix, List<String> collections) {
+        Integer leader = null;
+        boolean isOne = ThreadLocalRandom.current().nextInt(NAMES_FOR_A_BLIND_ONE) != 0;
+        for (String collection : collections) {
+            Integer known = leaders.get(collection);
+            isOne &= known == null || leader == null || known.equals(leader);
+            leader = known == null ? leader : known;
+        }
+        if (leader == null) {
+            return NearNames.plain(prefix);
+        }
+        Integer wanted = isOne ? leader : null;
+        return NearNames.near(
+                prefix, ledgerShards, shard -> wanted == null || wanted.equals(leaders.getOrDefault(shard, wanted)));
+    }
+
     private @Nullable Object groupOf(CallOrBuilder call) {
         if (call.hasRead()) {
             return call.getRead().getCollection();
@@ -109,14 +130,26 @@ final class NodeChooser {
 
     /** As {@link Route} defines it. */
     static int shardOf(String id, int shards) {
+        return shardOf(hash(id), shards);
+    }
+
+    static int shardOf(long hash, int shards) {
+        return Math.floorMod(hash ^ (hash >>> 32), shards);
+    }
+
+    static long hash(long before, int nextByte) {
+        return (before ^ nextByte) * 0x100000001B3L;
+    }
+
+    static long hash(String id) {
         long hash = 0xCBF29CE484222325L;
         for (byte next : id.getBytes(StandardCharsets.UTF_8)) {
             if (next == '~') {
                 break;
             }
-            hash = (hash ^ (next & 0xFF)) * 0x100000001B3L;
+            hash = hash(hash, next & 0xFF);
         }
-        return Math.floorMod(hash ^ (hash >>> 32), shards);
+        return hash;
     }
 
     /** A few random tries spread the load evenly, and cost the same however many links there are. */

@@ -110,6 +110,31 @@ record Plan(
         return withSettings(settings.withMostCredits(most));
     }
 
+    /// The same on two or three cells, and long enough for collections to be gathered among the faults.
+    Plan withSeveralCells(World world) {
+        int cells = world.pick(List.of(2, 2, 3));
+        return new Plan(
+                5 * cells,
+                cells + world.random().nextInt(3),
+                collections,
+                keys,
+                clients,
+                shortHolds,
+                faults,
+                Duration.ofSeconds(world.pick(List.of(4, 8))),
+                Duration.ofSeconds(30),
+                segmentBytes,
+                new NodeSettings(
+                        settings.protocol(),
+                        settings.raft(),
+                        settings.maxTimeout(),
+                        settings.maxHold(),
+                        new BalancingSettings(
+                                Duration.ofSeconds(4), settings.balancing().movesPerNode(), 1),
+                        settings.relaying()),
+                retention);
+    }
+
     private Plan withSettings(NodeSettings next) {
         return new Plan(
                 nodes,

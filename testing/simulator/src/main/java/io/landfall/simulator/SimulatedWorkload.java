@@ -39,6 +39,7 @@ final class SimulatedWorkload {
     private boolean stopped;
     private double atomicShare;
     private boolean transacts;
+    private boolean hasNearNames;
 
     SimulatedWorkload(World world, Plan plan, Calls calls) {
         this.world = world;
@@ -49,6 +50,11 @@ final class SimulatedWorkload {
     /// From now on, this share of the attempts is atomic.
     void mixInAtomic(double share) {
         atomicShare = share;
+    }
+
+    /// From now on, names have the mark of near ones. They still hash to any shard, so only some can be fused.
+    void useNearNames() {
+        hasNearNames = true;
     }
 
     boolean drawAtomic() {
@@ -293,7 +299,11 @@ final class SimulatedWorkload {
 
     private String nextName() {
         String plain = "b" + names++;
-        return plan.retention() && world.chance(0.85) ? Retainer.timedName(world) : plain;
+        if (plan.retention() && world.chance(0.85)) {
+            String timed = Retainer.timedName(world);
+            return hasNearNames ? timed.substring(0, timed.length() - 2) + "fe" : timed;
+        }
+        return hasNearNames ? plain + "-0000000000fe" : plain;
     }
 
     private void book() {

@@ -93,6 +93,13 @@ final class TrafficOptions {
     @Option(names = "--timed-ids", description = "Uses UUIDv7s of the present as IDs, which a retention can prune.")
     boolean timedIds;
 
+    /// Lets bookings commit in one round in a cluster of several cells. Off, because Tidewell's application chooses
+    /// its own IDs. Turn it on to measure one that takes them from the client. See journal/living-together.md.
+    @Option(
+            names = "--near-names",
+            description = "For tidewell and marketplaces: takes IDs from the client's nameNear.")
+    boolean nearNames;
+
     /// Takes away the hot leader's limit: 100 machines carried 1.9 times as much. Off, because hot collections
     /// are part of the job. Turn it on to find the next limit, as in journal/scale.md.
     @Option(names = "--uniform", description = "For tidewell: no hot collections, and no popular lanes.")
@@ -143,6 +150,10 @@ final class TrafficOptions {
         require(
                 marketplaces == null || workload.equals("marketplaces"),
                 "--marketplaces is for --workload marketplaces");
+        require(
+                !nearNames
+                        || (trace == null && List.of("tidewell", "marketplaces").contains(workload)),
+                "--near-names is for --workload tidewell or marketplaces");
         require(figures.isEmpty() || isDrawn(), "--set is for --workload drawn");
         require(
                 trace == null || (rate == null && clients == null),

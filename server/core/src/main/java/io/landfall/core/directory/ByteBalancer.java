@@ -15,6 +15,7 @@ import java.util.function.Predicate;
 /// Evens out how full the cells are, and the nodes within each, with the trades that [ByteTrades] chooses.
 ///
 /// Busy groups are placed by their load, and a copy would slow them. So they move only off a place that is pressed.
+/// So do those of a [Gathering].
 final class ByteBalancer {
     /// Between two places, at one weighing.
     private static final int MOST_TRADES = 8;
@@ -22,8 +23,10 @@ final class ByteBalancer {
     private final PlacementDraft draft;
     private final ReplicaBalancer replicas;
     private final MoveHysteresis hysteresis;
+    private final Predicate<Group> isKept;
 
-    ByteBalancer(PlacementDraft draft, ReplicaBalancer replicas, MoveHysteresis hysteresis) {
+    ByteBalancer(PlacementDraft draft, ReplicaBalancer replicas, MoveHysteresis hysteresis, Predicate<Group> isKept) {
+        this.isKept = isKept;
         this.draft = draft;
         this.replicas = replicas;
         this.hysteresis = hysteresis;
@@ -119,6 +122,7 @@ final class ByteBalancer {
                 .filter(group -> fuller.isPressed()
                         ? draft.kindOf(group) != Kind.DIRECTORY
                         : draft.kindOf(group) == Kind.COLLECTION
+                                && !isKept.test(group)
                                 && hysteresis.mayMove(group)
                                 && hysteresis.isQuiet(draft.groupReports.load(group)))
                 .filter(group -> draft.groupReports.isSettled(group) && draft.isInPlace(group))

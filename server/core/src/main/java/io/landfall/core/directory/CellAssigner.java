@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /// Decides which cell each group is bound for. That moves nothing by itself: [ReplicaBalancer] then takes the group
 /// there.
@@ -27,9 +29,12 @@ final class CellAssigner {
 
     private final PlacementDraft draft;
     private final MoveHysteresis hysteresis;
+    private final Predicate<Group> isKept;
     private int weighed;
 
-    CellAssigner(PlacementDraft draft, MoveHysteresis hysteresis) {
+    /// @param isKept says which groups have their cell from a [Gathering].
+    CellAssigner(PlacementDraft draft, MoveHysteresis hysteresis, Predicate<Group> isKept) {
+        this.isKept = isKept;
         this.draft = draft;
         this.hysteresis = hysteresis;
     }
@@ -49,7 +54,7 @@ final class CellAssigner {
     /// Gives each cell groups of this kind in proportion to its nodes.
     void level(List<Integer> cells, PlacementDraft.Kind kind) {
         Map<Integer, Integer> counts = new HashMap<>();
-        cells.forEach(cell -> counts.put(cell, draft.groupsOf(cell, kind).size()));
+        cells.forEach(cell -> counts.put(cell, (int) movableIn(cell, kind).count()));
         while (cells.size() > 1 && weighed < MOST_WEIGHED_IN_A_LOOK) {
             int from = cells.stream()
                     .max(comparingDouble(cell -> perNode(cell, counts, -1)))
@@ -65,9 +70,10 @@ final class CellAssigner {
             // Each group should take its share of the difference in load along.
             double wanted = (loadPerNode(from) - loadPerNode(to)) / surplus;
             int[] crowding = crowdingByLoop(from, to, kind);
-            Optional<Group> chosen = draft.groupsOf(from, kind).stream()
+            Optional<Group> chosen = movableIn(from, kind)
                     .filter(group -> hysteresis.mayMove(group) && draft.bytes.isWelcomeIn(to, group))
-                    .min(comparingLong((Group group) -> -membersIn(to, group))
+                    .min(Comparator.comparing(isKept::test)
+                            .thenComparingLong(group -> -membersIn(to, group))
                             .thenComparingInt(group -> crowding[group.id() % crowding.length])
                             .thenComparing(draft.nearest(wanted)));
             if (chosen.isEmpty()) {
@@ -94,7 +100,7 @@ final class CellAssigner {
             if (!hysteresis.isBusy(loadPerNode(from)) || loadPerNode(to) > limit) {
                 return;
             }
-            draft.groupsOf(from, PlacementDraft.Kind.COLLECTION).stream()
+            movableIn(from, PlacementDraft.Kind.COLLECTION)
                     .filter(group -> hysteresis.mayMove(group) && draft.bytes.isWelcomeIn(to, group))
                     .min(comparingDouble(group -> peakAfter(group, to)))
                     .filter(group -> peakAfter(group, to) < limit)
@@ -104,6 +110,12 @@ final class CellAssigner {
                         draft.set(group.boundFor(to));
                     });
         }
+    }
+
+    /// A gathering can take other shards, and a new cell needs some before it can have a gathering.
+    private Stream<Group> movableIn(int cell, PlacementDraft.Kind kind) {
+        return draft.groupsOf(cell, kind).stream()
+                .filter(group -> kind == PlacementDraft.Kind.SHARD || !isKept.test(group));
     }
 
     /// A group's number fixes its loop. So each cell needs groups of every remainder, or some of its loops would idle.

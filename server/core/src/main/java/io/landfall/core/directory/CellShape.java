@@ -39,7 +39,10 @@ final class CellShape {
     /// Spreading costs seconds of cold code, so a leader first has this long to work off a burst or a pause.
     private static final long FULL_NANOS = SECONDS.toNanos(5);
 
+    /// Of what the leader coordinates. A gathering's also has its share of the transactions that cross.
     private static final double LEAST_FUSED_SHARE = 0.9;
+
+    private static final double LEAST_FUSED_SHARE_OF_A_GATHERING = 0.5;
 
     /// With fewer transactions a second, one node carries them easily in two rounds too.
     private static final double BUSY_TRANSACTIONS = 1_000;
@@ -79,6 +82,7 @@ final class CellShape {
     private final Spell full = new Spell();
     private final Spell outdone = new Spell();
     private final Spell suitable = new Spell();
+    private double leastFusedShare = LEAST_FUSED_SHARE;
     private boolean isByRole;
     private long restNanos;
     private long narrowedNanos;
@@ -96,6 +100,12 @@ final class CellShape {
         narrowedNanos = nowNanos;
         leaderChangedNanos = nowNanos;
         mayMoveNanos = nowNanos;
+    }
+
+    static CellShape ofAGathering(NodeReports reports, long periodNanos, long nowNanos) {
+        CellShape shape = new CellShape(reports, periodNanos, false, false, nowNanos);
+        shape.leastFusedShare = LEAST_FUSED_SHARE_OF_A_GATHERING;
+        return shape;
     }
 
     /// Whether an earlier term left the cell so, as far as its homes show. A new cell begins so.
@@ -192,12 +202,12 @@ final class CellShape {
     }
 
     private boolean hasCeasedToPay(int leader, List<Node> nodes, long nowNanos) {
-        double transactions = reports.transactions(nodes);
+        List<Node> own = nodes.stream().filter(node -> node.id() == leader).toList();
+        double transactions = reports.transactions(own);
         // Two rounds take more CPU than one, so they carry more only if they bring other machines' cores into use.
         boolean isFull = reports.vitals(leader).busiestLoopPercent() >= FULL_PERCENT
                 && nodes.stream().map(Node::machine).distinct().count() > 1;
-        boolean fusesTooFew =
-                transactions >= BUSY_TRANSACTIONS && reports.fused(nodes) < LEAST_FUSED_SHARE * transactions;
+        boolean fusesTooFew = transactions >= BUSY_TRANSACTIONS && reports.fused(own) < leastFusedShare * transactions;
         boolean isWarm = nowNanos - leaderChangedNanos >= WARMING_UP_NANOS;
         boolean isOutgrown = full.hasLasted(isWarm && isFull, FULL_NANOS, nowNanos);
         return unrewarding.hasLasted(isWarm && fusesTooFew, LASTING_NANOS, nowNanos) || isOutgrown;

@@ -212,6 +212,20 @@ record LeaderPlan(List<Candidate> nodes, List<Entry> groups, int loops) {
         return order;
     }
 
+    /// The plan for one gathering, where another of the cell has that order. It keeps off that one's leader, unless
+    /// no other node may lead, and prefers another deputy.
+    LeaderPlan beside(List<Integer> order) {
+        boolean hasChoice = eligible().size() > 1;
+        List<Candidate> left = nodes.stream()
+                .map(node -> new Candidate(
+                        node.node,
+                        node.isPreferred,
+                        node.isFit && !(hasChoice && order.indexOf(node.id()) == 0),
+                        order.indexOf(node.id()) == 1 ? node.capacity / 2 : node.capacity))
+                .toList();
+        return new LeaderPlan(left, groups, loops);
+    }
+
     /// Takes the directory to the third of that order, or as near to it as the preferred zones allow.
     Optional<Move> ofTheDirectory(List<Integer> order) {
         List<Integer> eligible = ids(eligible());

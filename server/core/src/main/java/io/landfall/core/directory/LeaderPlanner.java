@@ -42,6 +42,7 @@ final class LeaderPlanner {
     private final BalancingSettings settings;
     private final MoveHysteresis hysteresis;
     private final NodeReports reports;
+    private final GatheringPlanner gatherings;
     private final Map<Integer, Lead> leads;
     private final Map<Integer, CellShape> shapes = new HashMap<>();
     private final Map<Integer, List<Integer>> orders = new HashMap<>();
@@ -51,11 +52,17 @@ final class LeaderPlanner {
     private final Map<Integer, Long> highestHeld = new HashMap<>();
 
     /// @param leads by cell
-    LeaderPlanner(BalancingSettings settings, MoveHysteresis hysteresis, Map<Integer, Lead> leads) {
+    LeaderPlanner(
+            BalancingSettings settings,
+            NodeReports reports,
+            MoveHysteresis hysteresis,
+            GatheringPlanner gatherings,
+            Map<Integer, Lead> leads) {
+        this.reports = reports;
+        this.gatherings = gatherings;
         this.settings = settings;
         this.hysteresis = hysteresis;
         this.leads = new TreeMap<>(leads);
-        reports = new NodeReports(settings.loops());
         leads.forEach((cell, lead) -> orders.put(cell, lead.order()));
     }
 
@@ -87,6 +94,7 @@ final class LeaderPlanner {
     }
 
     private void plan(PlacementDraft draft, int cell, boolean weighs, boolean isOrdered, long nowNanos) {
+        gatherings.in(cell).forEach(each -> order(draft, each, nowNanos));
         LeaderPlan plan = planOf(draft, cell, draft.groupReports::peakLoad);
         boolean isSmall = settings.loops() == 1 && draft.cells.byNumber().size() >= FEWEST_CELLS_FOR_ROLES;
         CellShape shape = shapes.computeIfAbsent(
@@ -104,11 +112,8 @@ final class LeaderPlanner {
             isByRole = shape.isByRole(
                     isSmall, Math.max(loadOf(plan, Kind.SHARD), loadOf(plan, Kind.COLLECTION)), nowNanos);
         } else if (draft.clusterVersion() >= ClusterVersion.LEADS) {
-            long live = draft.nodesOf(cell).stream()
-                    .filter(node -> isLive(draft, node))
-                    .count();
             boolean hasOneFive = isStill && plan.nodes().size() == FailureDomains.MEMBERS;
-            order = shape.order(plan, orders.getOrDefault(cell, List.of()), live, hasOneFive, nowNanos);
+            order = shape.order(plan, orders.getOrDefault(cell, List.of()), liveIn(draft, cell), hasOneFive, nowNanos);
         }
         orders.put(cell, order);
         // Early in a term, a node that has yet to report would pass for a sound one with a whole machine.
@@ -127,6 +132,27 @@ final class LeaderPlanner {
             relieve(draft, cell, weighs);
         }
         keepInPreferredZones(draft, plan);
+    }
+
+    /// A gathering is led as a gathered cell is. Its plan has the directory too, whose node it avoids.
+    private void order(PlacementDraft draft, Gathering gathering, long nowNanos) {
+        if (gathering.shape == null) {
+            gathering.shape = CellShape.ofAGathering(reports, settings.periodNanos(), nowNanos);
+        }
+        LeaderPlan plan = planOf(
+                draft,
+                gathering.cell,
+                group -> group.id() == Catalog.DIRECTORY || gathering.has(group.id()),
+                draft.groupReports::peakLoad);
+        for (Gathering other : gatherings.in(gathering.cell)) {
+            plan = other.equals(gathering) ? plan : plan.beside(other.order);
+        }
+        gathering.order = gathering.shape.order(
+                plan, gathering.order, liveIn(draft, gathering.cell), gathering.hasArrived(draft), nowNanos);
+    }
+
+    private long liveIn(PlacementDraft draft, int cell) {
+        return draft.nodesOf(cell).stream().filter(node -> isLive(draft, node)).count();
     }
 
     /// A group that is moving, or in a cell of more than five, may have no member among the cell's eligible
@@ -179,13 +205,20 @@ final class LeaderPlanner {
         draft.set(draft.group(move.group().id()).homedAt(move.to()));
     }
 
+    /// Of the groups that go by their homes.
     private LeaderPlan planOf(PlacementDraft draft, int cell, ToDoubleFunction<Group> load) {
+        List<Gathering> ofCell = gatherings.in(cell);
+        return planOf(draft, cell, group -> ofCell.stream().noneMatch(each -> each.leads(group.id(), draft)), load);
+    }
+
+    private LeaderPlan planOf(PlacementDraft draft, int cell, Predicate<Group> includes, ToDoubleFunction<Group> load) {
         return new LeaderPlan(
                 draft.nodesOf(cell).stream()
                         .map(node -> new Candidate(
                                 node, isPreferred(draft, node), isFit(draft, node), reports.capacity(node.id())))
                         .toList(),
                 draft.groupsOf(cell).stream()
+                        .filter(includes)
                         .map(group -> new Entry(
                                 group,
                                 draft.kindOf(group),
@@ -239,9 +272,11 @@ final class LeaderPlanner {
                     cell,
                     Math.max(old.serial(), held) + 1,
                     orders.getOrDefault(cell, List.of()),
-                    homes.getOrDefault(cell, Lead.NONE.homes()));
+                    homes.getOrDefault(cell, Lead.NONE.homes()),
+                    gatherings.in(cell).stream().map(each -> each.toRow(draft)).toList());
             if (held > old.serial()
                     || !next.order().equals(old.order())
+                    || !next.gatherings().equals(old.gatherings())
                     || !next.homes().equals(old.homes())) {
                 leads.put(cell, next);
                 changed.add(next);

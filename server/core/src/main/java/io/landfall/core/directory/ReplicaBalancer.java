@@ -254,7 +254,10 @@ final class ReplicaBalancer {
     /// Takes each group that is out of place one step towards a well spread five in its cell.
     void gather() {
         scanner.walk("gather", draft.groups(), group -> {
-            if (!draft.isInPlace(group) && draft.groupReports.isSettled(group) && allAnswer(group)) {
+            if (!draft.isInPlace(group)
+                    && draft.groupReports.isSettled(group)
+                    && allAnswer(group)
+                    && hasATaker(group)) {
                 List<Node> members = draft.membersOf(group);
                 List<Node> goal = goal(group);
                 best(
@@ -265,6 +268,13 @@ final class ReplicaBalancer {
                         .ifPresent(swap -> make(group, swap));
             }
         });
+    }
+
+    /// While thousands wait for their turn, this spares a look from weighing each.
+    private boolean hasATaker(Group group) {
+        return draft.nodesOf(group.cell()).stream()
+                .anyMatch(node -> arriving.getOrDefault(node.id(), 0) < movesPerNode
+                        && !group.members().contains(node.id()));
     }
 
     /// Evens out how many groups of a kind the nodes of a cell hold.

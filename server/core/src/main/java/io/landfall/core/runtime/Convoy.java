@@ -7,6 +7,9 @@ import java.util.List;
 /// A set of groups that one node leads, and that commit transactions together in one round, as a shard in it sees it.
 /// See `journal/convoys.md`.
 public interface Convoy {
+    /// Every group logs and saves the whole roster, so its cost grows with the square of this.
+    int MOST_COLLECTIONS = 512;
+
     /// Whether a transaction in these collections may be a [Joint].
     boolean takes(List<Integer> collections);
 

@@ -11,6 +11,7 @@ import io.landfall.core.message.ToGateway;
 import io.landfall.core.model.DiskLevel;
 import io.landfall.core.model.DiskReport;
 import io.landfall.core.model.FullDisks;
+import io.landfall.core.model.TrafficSample;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -98,6 +99,19 @@ final class Fleet {
     /// Of the first cell.
     List<Integer> order() {
         return leads.getOrDefault(0, Lead.NONE).order();
+    }
+
+    Lead lead(int cell) {
+        return leads.getOrDefault(cell, Lead.NONE);
+    }
+
+    Map<Integer, Lead> leads() {
+        return Map.copyOf(leads);
+    }
+
+    /// Of one period's transactions.
+    void sample(int node, List<TrafficSample> samples) {
+        scheduler.sampled(node, new ToDirectory.Traffic(1000 * periodSeconds, samples));
     }
 
     void startNewTerm() {

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.landfall.core.model.ConvoyId;
 import io.landfall.core.model.Roster;
+import io.landfall.core.runtime.Convoy;
 import io.landfall.core.runtime.ConvoyLeader;
 import io.landfall.core.runtime.GroupContext;
 import io.landfall.core.runtime.LeaderLog;
@@ -33,9 +34,6 @@ import org.jspecify.annotations.Nullable;
 /// Time is counted in *looks*, so a node that was paused does not blame its groups for that.
 public final class LocalConvoys implements ConvoyLeader {
     private static final long LOOK_NANOS = MILLISECONDS.toNanos(100);
-
-    /// Every group logs and saves the whole roster, so its cost grows with the square of this.
-    private static final int MOST_COLLECTIONS = 512;
 
     /// All the convoy's groups wait for one that does not commit, so it is soon given up.
     private static final int LOOKS_UNTIL_STUCK = 10;
@@ -227,7 +225,7 @@ public final class LocalConvoys implements ConvoyLeader {
                 .filter(member -> isCollection.test(member.group))
                 .map(member -> new Weighed(member, (member.convoy() == null ? 1 : 2) * (1 + member.use())))
                 .sorted(comparingDouble(weighed -> -weighed.weight))
-                .limit(MOST_COLLECTIONS)
+                .limit(Convoy.MOST_COLLECTIONS)
                 .map(Weighed::member);
         return Stream.concat(alike.stream().filter(member -> !isCollection.test(member.group)), collections)
                 .sorted(comparingInt(member -> member.group))
