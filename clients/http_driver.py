@@ -5,6 +5,7 @@ import re
 import sys
 import threading
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -25,7 +26,7 @@ class RaisedError(Exception):
     pass
 
 
-def run_steps(steps: list[str], read: Read) -> Actions:
+def run_steps(steps: list[str], read: Read, said: dict[str, str]) -> Actions:
     actions: Actions = {}
     for step in steps:
         match step.split(" "):
@@ -41,6 +42,9 @@ def run_steps(steps: list[str], read: Read) -> Actions:
                 if left < 0:
                     raise MANUAL["GiveUp"]("sold out")
                 action = {"put": {"key": key, "int": left}}
+            case ["label" | "context" | "result" | "actor" as what, text]:
+                said[what] = text
+                continue
             case _:
                 raise RaisedError
         actions.setdefault(collection, []).append(action)
@@ -50,7 +54,8 @@ def run_steps(steps: list[str], read: Read) -> Actions:
 def transact(client: dict[str, Any], name: str, fingerprint: str, *steps: str) -> dict[str, Any]:
     nodes, seconds = client["nodes"].split(","), client["deadlineMillis"] / 1000
     try:
-        outcome = MANUAL["transact"](nodes, name, lambda read: run_steps(list(steps), read), fingerprint, seconds)
+        function = partial(run_steps, list(steps))
+        outcome = MANUAL["transact"](nodes, name, function, fingerprint, seconds)
     except TimeoutError:
         outcome = {"outcome": "PENDING", "id": name}
     return {
@@ -59,6 +64,7 @@ def transact(client: dict[str, Any], name: str, fingerprint: str, *steps: str) -
         "reason": outcome.get("reason", "") if outcome["outcome"] == "LOST" else "",
         "replay": outcome.get("replay", False),
         "message": outcome.get("declined", {}).get("note") or outcome.get("message", ""),
+        "said": [outcome.get(what, "") for what in ("label", "context", "result", "actor")],
     }
 
 

@@ -27,6 +27,6 @@ class ManualHttpTest(unittest.TestCase):
             threading.Thread(target=node.serve_forever).start()
             try:
                 with self.assertRaisesRegex(manual["Refused"], "too full"):
-                    manual["transact"]([f"127.0.0.1:{node.server_port}"], "b", lambda _: {"c": []})
+                    manual["transact"]([f"127.0.0.1:{node.server_port}"], "b", lambda *_: {"c": []})
             finally:
                 node.shutdown()

@@ -46,7 +46,7 @@ export function openTransaction(page, id, signal, report) {
       shown = outcome.id;
       const evidence = await Promise.all((outcome.parts ?? []).map(part => evidenceFor(part, landed)));
       const repair = outcome.repairName && !outcome.closure && await fateOf(outcome.repairName);
-      view = () => [outcome.id !== fate?.attempt && !outcome.declined && nameVerdict(fate), verdict(outcome, fate),
+      view = () => [outcome.id !== fate?.attempt && !outcome.declined && nameVerdict(fate), verdict(outcome, fate), metadata(outcome),
         h('div.row.parts', evidence.map(found => partCard(outcome, found))), closing(outcome, repair, sent),
         attempts(fate)];
     } catch (failure) {
@@ -131,6 +131,13 @@ function verdict({id, outcome, reason, parts = [], message, time, declined}, fat
     h('p', summary),
     outcome === 'LOST' && h('p.quiet', sentence(message, [id, ...idsOf(fate)])),
     when);
+}
+
+/** What the application said of it, and which token sent it. */
+function metadata({label, context, result, actor, by}) {
+  const given = Object.entries({Label: label, Context: context, Result: result, Actor: actor, Token: by}).filter(([, text]) => text);
+  return given.length > 0 && h('section', {id: 'metadata'}, h('h2', 'What it was'),
+    table(given.map(([name]) => name), [given.map(([, text]) => h('bdi', {dir: 'ltr'}, prose(text)))]));
 }
 
 function attempts({attempts = [], unlisted = 0} = {}) {

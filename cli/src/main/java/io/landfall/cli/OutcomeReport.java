@@ -130,6 +130,11 @@ abstract class OutcomeReport {
         outcome.time()
                 .ifPresent(time -> System.out.println(
                         "at " + time + (outcome.replay() ? ", by an earlier call; this one changed nothing" : "")));
+        printUnlessEmpty("label", answer.getLabel());
+        printUnlessEmpty("context", answer.getContext());
+        printUnlessEmpty("result", answer.getResult());
+        printUnlessEmpty("actor", answer.getActor());
+        printUnlessEmpty("by token", answer.getBy());
         if (!outcome.parts().isEmpty()) {
             System.out.println();
             List<String> headings = outcome instanceof Outcome.Partial
@@ -138,6 +143,12 @@ abstract class OutcomeReport {
             try (var table = new Listing<>(false, headings, OutcomeReport::rows)) {
                 outcome.parts().forEach(table::add);
             }
+        }
+    }
+
+    private static void printUnlessEmpty(String name, String text) {
+        if (!text.isEmpty()) {
+            System.out.println(name + ": " + Words.printable(text));
         }
     }
 

@@ -44,7 +44,7 @@ final class PartialsCommand implements Runnable {
     @Override
     public void run() {
         var request = PartialFeedRequest.newBuilder().setCursor(cursor).setOnlyOpen(!all);
-        List<String> headings = List.of("ID", "STATE", "LANDED IN", "MISSING FROM");
+        List<String> headings = List.of("ID", "STATE", "LANDED IN", "MISSING FROM", "LABEL");
         try (Landfall landfall = connection.open()) {
             PartialFeedResponse page = landfall.partialFeed(request.build());
             try (var listing = new Listing<>(connection.json, headings, PartialsCommand::rows)) {
@@ -80,7 +80,8 @@ final class PartialsCommand implements Runnable {
                 partial.getId(),
                 Words.of(partial.getClosure()),
                 byLanded.getOrDefault(true, ""),
-                byLanded.getOrDefault(false, "")));
+                byLanded.getOrDefault(false, ""),
+                partial.getLabel()));
     }
 
     private static String describe(PartOutcome part) {

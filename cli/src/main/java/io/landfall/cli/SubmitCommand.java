@@ -36,6 +36,20 @@ final class SubmitCommand extends OutcomeReport implements Callable<Integer> {
             description = "Stands for the request. A name that was used with another is an error.")
     String fingerprint = "";
 
+    @Option(
+            names = "--label",
+            converter = NotEmpty.class,
+            paramLabel = "TEXT",
+            description = "What kind of step it is. Its outcome keeps that.")
+    String label = "";
+
+    @Option(
+            names = "--actor",
+            converter = NotEmpty.class,
+            paramLabel = "TEXT",
+            description = "For whom you act. Its outcome keeps that.")
+    String actor = "";
+
     @Mixin
     Content content = new Content();
 
@@ -53,6 +67,12 @@ final class SubmitCommand extends OutcomeReport implements Callable<Integer> {
         }
         if (!fingerprint.isEmpty()) {
             transaction.setFingerprint(fingerprint);
+        }
+        if (!label.isEmpty()) {
+            transaction.setLabel(label);
+        }
+        if (!actor.isEmpty()) {
+            transaction.setActor(actor);
         }
         try (Landfall landfall = connection.open()) {
             int code = report(landfall.submit(transaction.build()));

@@ -3,16 +3,19 @@ package io.landfall.client;
 import io.landfall.api.ClusterChangesRequest;
 import io.landfall.api.ClusterChangesResponse;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The pages of the cluster's stream, without end. It asks for those that a node foresees before they are needed. */
 final class ClusterPages {
     private final AsyncLandfall landfall;
+    private final List<String> collections;
     private final com.google.protobuf.Duration wait;
     private final Map<String, CompletableFuture<ClusterChangesResponse>> ahead = new HashMap<>();
 
-    ClusterPages(AsyncLandfall landfall, com.google.protobuf.Duration wait) {
+    ClusterPages(AsyncLandfall landfall, List<String> collections, com.google.protobuf.Duration wait) {
+        this.collections = collections;
         this.landfall = landfall;
         this.wait = wait;
     }
@@ -29,6 +32,7 @@ final class ClusterPages {
     private CompletableFuture<ClusterChangesResponse> ask(String cursor) {
         return landfall.clusterChanges(ClusterChangesRequest.newBuilder()
                 .setCursor(cursor)
+                .addAllCollections(collections)
                 .setLimit(Snapshot.PAGE)
                 .setWait(wait)
                 .build());

@@ -3,7 +3,7 @@ package io.landfall.client;
 import com.google.protobuf.ByteString;
 
 /**
- * The {@code parts} fields of a transaction, to be sent after its other fields.
+ * The fields of a transaction that a {@link Draft} gives, to be sent after its other fields.
  *
  * @param keys how many checks and actions they have
  * @param wellFormed false if some text has half a surrogate pair, so that they must not be sent

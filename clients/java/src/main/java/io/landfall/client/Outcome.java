@@ -53,6 +53,26 @@ public sealed interface Outcome {
         return answer().getReplay();
     }
 
+    /** As {@link Draft#label} gave it, or empty. */
+    default String label() {
+        return answer().getLabel();
+    }
+
+    /** As {@link Draft#result} gave it in the run that landed, which may be an earlier call's. Otherwise empty. */
+    default String result() {
+        return answer().getResult();
+    }
+
+    /** As {@link Draft#actor} gave it, or empty. */
+    default String actor() {
+        return answer().getActor();
+    }
+
+    /** The ID of the token that submitted it. Empty on a cluster without security. */
+    default String by() {
+        return answer().getBy();
+    }
+
     /** What had become of its name. Empty from the call that commits, in lists of partials, and if the ledger was silent. */
     default Optional<Fate> fate() {
         return answer().hasFate() ? Optional.of(new Fate(answer().getFate(), Optional.of(this))) : Optional.empty();
@@ -145,6 +165,11 @@ public sealed interface Outcome {
         /** The name that its repair is submitted under. */
         public String repairName() {
             return answer.getRepairName();
+        }
+
+        /** As {@link Draft#context} gave it, or empty. */
+        public String context() {
+            return answer.getContext();
         }
 
         /** How it had been closed when this was read; empty while it is open. */

@@ -113,7 +113,8 @@ public final class RestoreCheck {
                     !dossier.isFinal()
                             || (now.getOutcome() == told.getOutcome()
                                     && reasonsAfterRestore(dossier).contains(now.getReason())
-                                    && now.getTime().equals(told.getTime())),
+                                    && now.getTime().equals(told.getTime())
+                                    && metadataOf(now).equals(metadataOf(told))),
                     "%s has become %s",
                     told,
                     now);
@@ -131,6 +132,11 @@ public final class RestoreCheck {
             findings.require(
                     answer.getFailure().getCode() == Status.Code.NOT_FOUND.value(), "%s is %s", dossier.id(), answer);
         }
+    }
+
+    private static List<String> metadataOf(Outcome outcome) {
+        return List.of(
+                outcome.getLabel(), outcome.getContext(), outcome.getResult(), outcome.getActor(), outcome.getBy());
     }
 
     /// A repair is too late exactly if its partial is closed in the restored cluster too. An expired name does not

@@ -166,7 +166,7 @@ final class Booking {
                 .setId(number == 1 ? name : name + "~" + number)
                 .setCallId(callId)
                 .setFingerprint(fingerprint);
-        transaction.setAtomic(workload.drawAtomic());
+        workload.described(transaction, name, callId).setAtomic(workload.drawAtomic());
         if (racing) {
             transaction.setHold(Durations.ZERO);
         } else if (world.chance(plan.shortHolds())) {

@@ -116,7 +116,8 @@ final class FunctionCall {
             gaveUp |= ending == Ending.GAVE_UP;
             return finish.setEnding(ending).addAllReads(checksOf(seen));
         }
-        var transaction = finish.getTransactionBuilder().setAtomic(function.atomic);
+        var transaction =
+                workload.described(finish.getTransactionBuilder(), name, callId).setAtomic(function.atomic);
         transaction.addAllParts(checksOf(seen));
         for (int i = 0; i < seen.size(); i++) {
             long left = seen.get(i).getInt();

@@ -14,6 +14,7 @@ import io.landfall.api.Put;
 import io.landfall.api.ReadRequest;
 import io.landfall.api.ScanRequest;
 import io.landfall.api.Transaction;
+import io.landfall.checker.Labels;
 import io.landfall.checker.facts.Dossier;
 import io.landfall.checker.facts.Use;
 import io.landfall.simulator.world.World;
@@ -40,6 +41,7 @@ final class SimulatedWorkload {
     private double atomicShare;
     private boolean transacts;
     private boolean hasNearNames;
+    private boolean labels;
 
     SimulatedWorkload(World world, Plan plan, Calls calls) {
         this.world = world;
@@ -55,6 +57,15 @@ final class SimulatedWorkload {
     /// From now on, names have the mark of near ones. They still hash to any shard, so only some can be fused.
     void useNearNames() {
         hasNearNames = true;
+    }
+
+    /// From now on, most bookings and functions say what they are.
+    void mixInLabels() {
+        labels = true;
+    }
+
+    Transaction.Builder described(Transaction.Builder transaction, String name, int callId) {
+        return labels ? Labels.say(transaction, name, callId) : transaction;
     }
 
     boolean drawAtomic() {

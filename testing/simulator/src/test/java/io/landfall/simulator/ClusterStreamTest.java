@@ -129,17 +129,87 @@ class ClusterStreamTest {
         assertThat(revisions).doesNotHaveDuplicates().hasSize(revisions.getLast() - revisions.getFirst() + 1);
     }
 
+    @Test
+    void aFilterGivesEachTransactionOfItsCollectionsOnceWithOnlyTheirChanges() {
+        scene.call("create_collection { name: 'a.2' }");
+        String start = follow();
+        scene.commit(part("a", put("k", 1, "")) + part("b", put("k", 1, "")));
+        scene.commit(part("b", put("k", 2, "")));
+        scene.commit(part("a.2", put("k", 3, "")));
+        scene.makePartial("torn", "b", "a", put("missing", 1, ""));
+
+        for (int limit : List.of(1, 100)) {
+            assertThat(landed(pagesFrom(start, limit, "collections: 'a'")))
+                    .containsExactlyInAnyOrder("t0 COMMITTED [a]", "t3 COMMITTED [a]", "torn PARTIAL []");
+            assertThat(landed(pagesFrom(start, limit, "collections: 'a.*' collections: 'b'")))
+                    .containsExactlyInAnyOrder(
+                            "t0 COMMITTED [b]", "t1 COMMITTED [b]", "t2 COMMITTED [a.2]", "torn PARTIAL [b]");
+        }
+        assertThat(scene.call("cluster_changes { collections: 'c' }")
+                        .getFailure()
+                        .getMessage())
+                .contains("no collection 'c'");
+        assertThat(scene.call("cluster_changes { collections: 'a**' }")
+                        .getFailure()
+                        .getMessage())
+                .contains("name must be");
+    }
+
+    @Test
+    void aReaderThatGivesATimeGetsAllThatLandedSinceAndAnErrorIfTheFeedIsYounger() {
+        String tooEarly = since(scene.submit(part("a", put("k", 0, ""))));
+        var _ = follow();
+        List<String> times = new ArrayList<>();
+        for (int n = 1; n <= 40; n++) {
+            scene.pass(2.5);
+            times.add(since(scene.submit(part("a", put("k", n, "")))));
+        }
+
+        for (int n = 1; n <= 40; n++) {
+            assertThat(landed(pagesFrom("", 1000, times.get(n - 1))))
+                    .containsExactlyInAnyOrderElementsOf(IntStream.rangeClosed(n, 40)
+                            .mapToObj(i -> "t" + i + " COMMITTED [a]")
+                            .toList());
+        }
+        assertThat(landed(pagesFrom("", 1000, "since { seconds: 9999999999 }"))).isEmpty();
+        assertThat(scene.call("cluster_changes { " + tooEarly + " }")
+                        .getFailure()
+                        .getMessage())
+                .contains("does not reach back", "its oldest cut is from");
+    }
+
+    private static String since(Answer commit) {
+        return "since { " + commit.getOutcome().getTime() + " }";
+    }
+
+    private static List<String> landed(List<ClusterChangesResponse> pages) {
+        return pages.stream()
+                .flatMap(page -> page.getEventsList().stream())
+                .filter(ClusterEvent::hasTransaction)
+                .map(ClusterEvent::getTransaction)
+                .map(each -> each.getOutcome().getId() + " " + each.getOutcome().getOutcome() + " "
+                        + each.getChangesList().stream()
+                                .map(CollectionChange::getCollection)
+                                .toList())
+                .toList();
+    }
+
     private String follow() {
         return scene.call("cut { follow: true }").getCut().getCursor();
     }
 
     private List<ClusterChangesResponse> pagesFrom(String start, int limit) {
+        return pagesFrom(start, limit, "");
+    }
+
+    private List<ClusterChangesResponse> pagesFrom(String start, int limit, String fields) {
         scene.pass(2);
         List<ClusterChangesResponse> pages = new ArrayList<>();
         do {
             String cursor = pages.isEmpty() ? start : pages.getLast().getCursor();
             long askedNanos = scene.world.nowNanos();
-            Answer answer = scene.call("cluster_changes { limit: " + limit + " cursor: '" + cursor + "' }");
+            Answer answer =
+                    scene.call("cluster_changes { limit: " + limit + " cursor: '" + cursor + "' " + fields + " }");
             assertThat(answer.getFailure().getMessage())
                     .as("after %d pages", pages.size())
                     .isEmpty();

@@ -32,6 +32,20 @@ class ConsolePartialTest {
     }
 
     @Test
+    void whatItSaidOfItselfIsShownAsText() {
+        answer("booking", 200, """
+                {"id": "booking", "outcome": "PARTIAL", "repairName": "booking~repair", "label": "<b>confirm</b>",
+                 "context": "order\\n81", "actor": "user:\\u202e17", "by": "0123456789abcdef"}
+                """);
+        tab.open().lookUp("booking");
+        tab.awaitText("h1", "Partial booking");
+
+        assertThat(tab.find("#metadata th").allTextContents()).containsExactly("Label", "Context", "Actor", "Token");
+        assertThat(tab.find("#metadata td").allInnerTexts())
+                .containsExactly("<b>confirm</b>", "order\\u000a81", "user:\\u202e17", "0123456789abcdef");
+    }
+
+    @Test
     void everyActionIsShownWhole() {
         String text = "x".repeat(300) + "end";
         String deletes = IntStream.range(0, 30)

@@ -133,6 +133,10 @@ class ImportOutcomesTest {
 
         List<Outcome.Partial> open = client.partials().toList();
         assertThat(open).singleElement().matches(partial -> partial.id().startsWith("torn"));
+        assertThat(List.of(open.getFirst().label(), open.getFirst().context())).containsExactly("tear", "order 81");
+        assertThat(landed)
+                .allSatisfy(each -> assertThat(client.lookup(each.getId()).map(Outcome::result))
+                        .contains(each.getResult()));
         assertThat(client.repair(open.getFirst(), tx -> tx.delete("a", "torn"))).isInstanceOf(Outcome.Committed.class);
         assertThat(client.partials()).isEmpty();
         assertThat(holdsAfterAnExport("whole")).anyMatch(line -> line.contains("onExpiry"));
@@ -275,7 +279,8 @@ class ImportOutcomesTest {
     }
 
     private static void commit(Landfall client, String id, Draft draft) {
-        Outcome outcome = client.submit(draft.build(id));
+        Outcome outcome = client.submit(
+                draft.label("transfer").result("of " + id).actor("user:17").build(id));
         if (outcome instanceof Outcome.Lost lost && lost.retryable()) {
             commit(client, lost.answer().getFate().getNextId(), draft);
         } else {
@@ -286,7 +291,8 @@ class ImportOutcomesTest {
 
     private static void leaveAPartial(LocalCluster old, Landfall client) {
         old.members().forEach(node -> old.setFaults(node, stall("b", COMMIT)));
-        Transaction.Builder torn = new Draft().put("a", "torn", 1).insert("b", "torn", 1).toBuilder("torn");
+        Transaction.Builder torn = new Draft()
+                .put("a", "torn", 1).insert("b", "torn", 1).label("tear").context("order 81").toBuilder("torn");
         var victim = client.async()
                 .submit(torn.setHold(TestCluster.seconds(1))
                         .setTimeout(TestCluster.seconds(60))

@@ -3,6 +3,7 @@ package io.landfall.system;
 import static io.landfall.system.Command.landfall;
 import static io.landfall.system.EveryClient.play;
 import static io.landfall.system.TestCluster.unique;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.local.FreePorts;
@@ -13,6 +14,8 @@ import java.nio.file.Path;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -63,6 +66,84 @@ class SecuredConformanceTest {
             assertThat(client.with(reader).error("transact", own + "-2", "", "put " + own + " k int:2"))
                     .startsWith("PERMISSION_DENIED");
         });
+    }
+
+    @Test
+    void anOutcomeNamesTheTokenThatSubmittedItWhoeverReplaysIt() throws IOException {
+        Path file = dir.resolve("writer.token");
+        landfall("token", "create", "--authority", LocalCluster.authorityIn(dir), "--out", file, "writer", "write")
+                .succeeded();
+        String claims = token("writer.token").split("\\.", -1)[1];
+        String id = Http.json(new String(Base64.getUrlDecoder().decode(claims), UTF_8))
+                .get("jti")
+                .asText();
+        var writer = plain.withCredentials(caOf("authority"), token("writer.token"));
+        play(every.of(plain.withCredentials(caOf("authority"), token("authority/admin.token"))), admin -> {
+            String own = unique(admin.language());
+            admin.call("create", own);
+            String put = "put " + own + " k int:1";
+
+            assertThat(admin.with(writer)
+                            .call("transact", own, "", put)
+                            .get("by")
+                            .asText())
+                    .isEqualTo(id);
+
+            assertThat(admin.call("transact", own, "", put).get("by").asText()).isEqualTo(id);
+            assertThat(admin.call("lookup", own).get("by").asText()).isEqualTo(id);
+            assertThat(admin.call("transact", own + "-2", "", put).get("by").asText())
+                    .hasSize(16)
+                    .isNotEqualTo(id);
+        });
+    }
+
+    @Test
+    void aTenantFollowsItsOwnShareOfTheClustersStreamAndSeesNoMore() throws IOException {
+        Path file = dir.resolve("tenant.token");
+        landfall("token", "create", "--authority", LocalCluster.authorityIn(dir), "--out", file, "tenant", "read:acme.")
+                .succeeded();
+        var tenant = plain.withCredentials(caOf("authority"), token("tenant.token"));
+        List<DrivenClient> admins = every.of(plain.withCredentials(caOf("authority"), token("authority/admin.token")));
+        admins.getFirst().call("create", "other");
+        assertThat(admins.getFirst().with(tenant).error("followShare", 0, "acme.*"))
+                .startsWith("FAILED_PRECONDITION")
+                .contains("landfall retention --feed");
+        admins.getFirst().call("snapshot", "", "other");
+        long since = System.currentTimeMillis();
+
+        play(admins, admin -> {
+            String own = "acme." + admin.language();
+            admin.call("create", own);
+            admin.transact(unique("elsewhere"), "put other k int:1");
+            String id = admin.call(
+                            "transact", own, "", "label both", "put " + own + " k int:1", "put other " + own + " int:1")
+                    .get("id")
+                    .asText();
+
+            assertThat(admin.with(tenant).list("followShare", since, own + "*")).containsExactly(id, "", "1", own);
+            assertThat(admin.list("followShare", since, own)).containsExactly(id, "both", "0", own);
+            assertThat(admin.with(tenant).list("snapshot", "", own)).hasSize(2);
+            for (String wider : List.of("other", "acme*", "*")) {
+                assertThat(admin.with(tenant).error("followShare", since, own, wider))
+                        .startsWith("PERMISSION_DENIED");
+            }
+            assertThat(admin.with(tenant).error("followCluster", "", id)).startsWith("PERMISSION_DENIED");
+        });
+
+        String shown = landfall(
+                        "changes",
+                        "--all",
+                        "--collections",
+                        "acme.java,acme.none*",
+                        "--since",
+                        Instant.ofEpochMilli(since),
+                        "--dir",
+                        dir,
+                        "--token-file",
+                        file)
+                .succeeded()
+                .out();
+        assertThat(shown).contains("acme.java").doesNotContain("other");
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.landfall.client.Landfall;
 import io.landfall.client.Outcome;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /// Makes true partials: each booking's invoice lands, and a rival takes its lane after the hold.
@@ -26,14 +27,20 @@ final class Stranded {
     }
 
     static List<Outcome.Partial> bookings(TestCluster cluster, String invoices, String capacity, List<String> ids) {
+        return bookings(cluster, invoices, capacity, ids, (_, _) -> {});
+    }
+
+    /// @param says is given each draft, with its ID
+    static List<Outcome.Partial> bookings(
+            TestCluster cluster, String invoices, String capacity, List<String> ids, BiConsumer<Draft, String> says) {
         Landfall landfall = cluster.client();
         cluster.setFaults(stall(capacity, COMMIT));
         List<CompletableFuture<Outcome>> outcomes = ids.stream()
-                .map(id -> book(landfall, id, invoices, capacity, 1))
+                .map(id -> book(landfall, id, invoices, capacity, 1, says))
                 .toList();
         Await.until("every invoice lands", () -> allAre(landfall, invoices, ids, 950));
         ids.forEach(id -> {
-            var _ = book(landfall, "rival-" + id, invoices, capacity, 60);
+            var _ = book(landfall, "rival-" + id, invoices, capacity, 60, (_, _) -> {});
         });
         List<String> rivals = ids.stream().map(id -> "rival-" + id).toList();
         Await.until("every rival has taken its lane", () -> allAre(landfall, invoices, rivals, 950));
@@ -44,8 +51,14 @@ final class Stranded {
     }
 
     private static CompletableFuture<Outcome> book(
-            Landfall landfall, String id, String invoices, String capacity, int holdSeconds) {
+            Landfall landfall,
+            String id,
+            String invoices,
+            String capacity,
+            int holdSeconds,
+            BiConsumer<Draft, String> says) {
         Draft draft = new Draft().add(invoices, id, 950).add(capacity, id.replace("rival-", ""), 1, 0, 1);
+        says.accept(draft, id);
         return landfall.async()
                 .submit(draft.toBuilder(id)
                         .setHold(seconds(holdSeconds))

@@ -15,6 +15,7 @@ import io.landfall.api.DeclineRequest;
 import io.landfall.api.Declined;
 import io.landfall.api.Part;
 import io.landfall.api.Transaction;
+import io.landfall.checker.Labels;
 import io.landfall.checker.Operation;
 import java.time.Duration;
 import java.util.List;
@@ -75,7 +76,7 @@ final class Booker {
             transaction.setHold(
                     duration(Duration.ofMillis(List.of(0, 0, 2, 50, 500).get(random.nextInt(5)))));
         }
-        transaction.setAtomic(percent(25));
+        Labels.say(transaction, name, callId).setAtomic(percent(25));
         if (percent(10)) {
             transaction.setTimeout(
                     duration(Duration.ofMillis(List.of(2, 20, 500).get(random.nextInt(3)))));

@@ -32,6 +32,19 @@ public record TransactionOutcome(Kind kind, Reason reason, int otherAttempt, Lis
         }
     }
 
+    /// Added to the number of its kind, if metadata follow its stamp.
+    private static final int HAS_METADATA = 4;
+
+    /// Only a partial keeps its context, and only a landing its result. One that is undone may have told its result.
+    public TransactionOutcome {
+        if (stamp.metadata().textBytes() > 0) {
+            TransactionMetadata kept =
+                    kind == Kind.PARTIAL ? stamp.metadata() : stamp.metadata().withoutContext();
+            boolean hadLanded = kind == Kind.COMMITTED || kind == Kind.PARTIAL || reason == Reason.UNDONE;
+            stamp = stamp.with(hadLanded ? kept : kept.withoutResult());
+        }
+    }
+
     /// One part, as last heard.
     public record Share(int collection, PartState partState) {}
 
@@ -115,23 +128,33 @@ public record TransactionOutcome(Kind kind, Reason reason, int otherAttempt, Lis
     }
 
     public void write(Encoder out) {
-        out.choice(kind);
+        boolean hasMetadata = !stamp.metadata().isEmpty();
+        out.number(kind.number() + (hasMetadata ? HAS_METADATA : 0));
         if (kind == Kind.LOST) {
             out.choice(reason).number(otherAttempt);
         }
         out.list(parts, (part, o) -> part.partState.write(o.number(part.collection)));
         stamp.write(out);
+        if (hasMetadata) {
+            stamp.metadata().write(out);
+        }
     }
 
     public static TransactionOutcome read(Decoder in) {
-        Kind kind = in.choice(Kind.ALL);
+        int head = in.integer();
+        Kind kind = Kind.ALL.find(head & ~HAS_METADATA);
+        if (kind == null) {
+            throw new Decoder.Malformed("unknown choice " + head);
+        }
         Reason reason = kind == Kind.LOST ? in.choice(Reason.ALL) : Reason.NONE;
         int otherAttempt = kind == Kind.LOST ? in.integer() : 0;
+        List<Share> parts = in.list(i -> new Share(i.integer(), PartState.read(i)));
+        AttemptStamp stamp = AttemptStamp.read(in);
         return new TransactionOutcome(
                 kind,
                 reason,
                 otherAttempt,
-                in.list(i -> new Share(i.integer(), PartState.read(i))),
-                AttemptStamp.read(in));
+                parts,
+                (head & HAS_METADATA) == 0 ? stamp : stamp.with(TransactionMetadata.read(in)));
     }
 }

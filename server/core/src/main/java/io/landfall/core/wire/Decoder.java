@@ -114,6 +114,13 @@ public final class Decoder {
         return (int) Encoder.INTS.get(buffer, take(Integer.BYTES));
     }
 
+    /// Says whether the next [#number] is 0, and reads it only then.
+    public boolean skipIfZero() {
+        boolean isZero = position < end && buffer[position] == 0;
+        position += isZero ? 1 : 0;
+        return isZero;
+    }
+
     public boolean flag() {
         return number() != 0;
     }

@@ -24,8 +24,7 @@ public final class Numbering<E extends Numbered> {
         return new Numbering<>(kinds);
     }
 
-    @Nullable
-    E find(int number) {
+    public @Nullable E find(int number) {
         return number < byNumber.length ? byNumber[number] : null;
     }
 }

@@ -124,7 +124,7 @@ final class Failures {
     }
 
     private static void shorten(Outcome.Builder outcome) {
-        outcome.clearParts().setMessage("Its parts do not fit here: look the ID up.");
+        outcome.clearParts().clearContext().setMessage("Its parts do not fit here: look the ID up.");
         if (outcome.hasFate()) {
             shorten(outcome.getFateBuilder());
         }

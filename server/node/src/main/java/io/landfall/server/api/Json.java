@@ -14,8 +14,10 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.OneofDescriptor;
 import com.google.protobuf.Duration;
 import com.google.protobuf.Message;
+import com.google.protobuf.Timestamp;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.util.Durations;
+import com.google.protobuf.util.Timestamps;
 import io.landfall.server.common.ApiException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -75,7 +77,7 @@ public final class Json {
         }
     }
 
-    /// Sets fields from the parameters of a path or a query.
+    /// Sets fields from the parameters of a path or a query. Commas divide a list.
     static void merge(Iterable<Map.Entry<String, String>> parameters, Message.Builder into) {
         if (!parameters.iterator().hasNext()) {
             return;
@@ -84,7 +86,13 @@ public final class Json {
         try (JsonGenerator json = STRICT.createGenerator(object)) {
             json.writeStartObject();
             for (Map.Entry<String, String> parameter : parameters) {
-                json.writeStringField(parameter.getKey(), parameter.getValue());
+                if (field(into.getDescriptorForType(), parameter.getKey()).isRepeated()) {
+                    String[] items = parameter.getValue().split(",", -1);
+                    json.writeFieldName(parameter.getKey());
+                    json.writeArray(items, 0, items.length);
+                } else {
+                    json.writeStringField(parameter.getKey(), parameter.getValue());
+                }
             }
         } catch (IOException _) {
             throw ApiException.invalid("the path and the query must be percent-encoded UTF-8");
@@ -167,7 +175,10 @@ public final class Json {
                                 SECONDS.matcher(text).matches(),
                                 Durations::parse,
                                 "a time in seconds, like \"5s\" or \"0.25s\"")
-                        : readObject(json, parent.newBuilderForField(field)).build();
+                        : field.getMessageType().equals(Timestamp.getDescriptor())
+                                ? convert(json, string, Timestamps::parse, "a time like \"2026-03-01T09:30:00Z\"")
+                                : readObject(json, parent.newBuilderForField(field))
+                                        .build();
             case STRING -> convert(json, string && isUnicode(text), same -> same, "a string of Unicode text");
             case BYTES -> convert(json, string, Json::fromBase64, "a string in base64");
             case INT32, SINT32, SFIXED32 -> integer(json, Integer::parseInt, "of 32 bits");

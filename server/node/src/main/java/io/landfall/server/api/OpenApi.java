@@ -101,9 +101,11 @@ final class OpenApi {
         List<Object> parameters = new ArrayList<>();
         for (FieldDescriptor field : route.descriptor().getInputType().getFields()) {
             boolean inPath = route.path().contains("{" + field.getName() + "}");
-            if (inPath || (!hasBody && !field.isRepeated())) {
+            if (inPath || !hasBody) {
                 String name = inPath ? field.getName() : field.getJsonName();
-                parameters.add(parameter(name, inPath ? "path" : "query", comments.of(field), schemas.typeOf(field)));
+                // A list is one parameter, with commas.
+                Object type = field.isRepeated() ? Map.of("type", "string") : schemas.typeOf(field);
+                parameters.add(parameter(name, inPath ? "path" : "query", comments.of(field), type));
             }
         }
         if (route.streams()) {

@@ -1,6 +1,7 @@
 package io.landfall.server.auth;
 
 import io.landfall.api.Answer;
+import io.landfall.api.ClusterEvent;
 import io.landfall.api.Entry;
 import io.landfall.api.ExpiryAdd;
 import io.landfall.api.KeyExpiry;
@@ -43,6 +44,13 @@ final class VisibleExpiries {
             case CHANGES ->
                 answer.getChangesBuilder().getChangesBuilderList().stream()
                         .filter(change -> change.getWritesList().stream().anyMatch(Write::hasExpiry))
+                        .flatMap(change -> change.getWritesBuilderList().stream())
+                        .filter(Write.Builder::hasExpiry)
+                        .map(Write.Builder::getExpiryBuilder);
+            case CLUSTER_CHANGES ->
+                answer.getClusterChangesBuilder().getEventsBuilderList().stream()
+                        .filter(ClusterEvent.Builder::hasTransaction)
+                        .flatMap(event -> event.getTransactionBuilder().getChangesBuilderList().stream())
                         .flatMap(change -> change.getWritesBuilderList().stream())
                         .filter(Write.Builder::hasExpiry)
                         .map(Write.Builder::getExpiryBuilder);

@@ -36,7 +36,8 @@ public final class HeapFootprints {
                     case ToCollection.ScanLocally local -> of(local.scan());
                     case ToGroup.Load load -> 2L * load.batch().length;
                     case ToGateway.Records page -> page.records().length;
-                    case ToLedger.Submit submit -> submit.bodyBytes();
+                    case ToLedger.Submit submit ->
+                        submit.bodyBytes() + submit.metadata().textBytes();
                     case ToGateway.KeyStates states -> ofStates(states.states());
                     case ToGateway.Page page ->
                         ofKeys(page.keys(), 0) + ofStates(page.states().states());
@@ -86,7 +87,7 @@ public final class HeapFootprints {
     }
 
     private static long of(TransactionOutcome outcome) {
-        long bytes = ITEM_BYTES;
+        long bytes = (long) ITEM_BYTES + outcome.stamp().metadata().textBytes();
         for (TransactionOutcome.Share share : outcome.parts()) {
             bytes += ITEM_BYTES + (share.partState() instanceof PartState.Dropped dropped ? dropped.body().length : 0);
         }

@@ -140,13 +140,13 @@ final class CutCalls {
             } else {
                 asks.fail(
                         answer instanceof ToGateway.NoCut(int group)
-                                ? noCut(group, kept || groups.contains(group))
+                                ? noCut(group, (kept && asks.exchange.call.mayReadAll()) || groups.contains(group))
                                 : ApiException.noMajority());
             }
         });
     }
 
-    /// A caller's token is known to read only the collections that it named, or all of them if it follows the feed.
+    /// The error names a collection only to a caller who is known to read it.
     private ApiException noCut(int group, boolean isReadable) {
         Catalog known = catalog.get();
         return isReadable || !known.isCollection(group)
@@ -161,7 +161,10 @@ final class CutCalls {
     void startFeed(FanOut asks, Runnable next) {
         GatewayCall exchange = asks.exchange;
         Consumer<Catalog> turnOn = known -> {
-            if (known.retention().feedMillis() == Retention.NO_FEED) {
+            if (known.retention().feedMillis() == Retention.NO_FEED && !exchange.call.mayReadAll()) {
+                // It costs every tenant's transactions, so one tenant does not turn it on.
+                asks.fail(BackupCalls.noFeed(known));
+            } else if (known.retention().feedMillis() == Retention.NO_FEED) {
                 long same = ToDirectory.Retain.UNCHANGED;
                 Retention wanted = new Retention(same, same, 0, Retention.USUAL_FEED_MILLIS);
                 // If the operator has just set another retention, the fresh catalog will show that.

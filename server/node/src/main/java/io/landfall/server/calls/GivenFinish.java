@@ -60,6 +60,10 @@ record GivenFinish(Finish bare, byte[] transaction) {
                         Transaction.TIMEOUT_FIELD_NUMBER << FIELD | SIZED,
                         Transaction.HOLD_FIELD_NUMBER << FIELD | SIZED,
                         Transaction.TRACEPARENT_FIELD_NUMBER << FIELD | SIZED,
+                        Transaction.LABEL_FIELD_NUMBER << FIELD | SIZED,
+                        Transaction.CONTEXT_FIELD_NUMBER << FIELD | SIZED,
+                        Transaction.RESULT_FIELD_NUMBER << FIELD | SIZED,
+                        Transaction.ACTOR_FIELD_NUMBER << FIELD | SIZED,
                         Transaction.ATOMIC_FIELD_NUMBER << FIELD -> fields.in.skipField(tag);
                 default -> {
                     return false;

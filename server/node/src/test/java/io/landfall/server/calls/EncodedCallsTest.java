@@ -46,8 +46,7 @@ class EncodedCallsTest {
     void aBodyIsItsPartsEncodingWithTheActionsFirst() {
         for (int i = 0; i < 2_000; i++) {
             Call call = submit();
-            ToLedger.Submit submit =
-                    RequestChecks.REQUESTS.submit(ClientCall.of(call).transaction(), RequestChecks.CATALOG);
+            ToLedger.Submit submit = RequestChecks.REQUESTS.submit(ClientCall.of(call), RequestChecks.CATALOG);
             for (int part = 0; part < call.getSubmit().getPartsCount(); part++) {
                 Encoder expected = new Encoder();
                 model(call.getSubmit().getParts(part)).write(expected);
@@ -173,7 +172,7 @@ class EncodedCallsTest {
             RequestMapper requests = new RequestMapper(NodeSettings.defaults(), () -> 1, 0);
             Encoder out = new Encoder().number(call.tag()).flag(call.isNewWork());
             switch (call.kind()) {
-                case SUBMIT -> MessageCodec.write(requests.submit(call.transaction(), RequestChecks.CATALOG), out);
+                case SUBMIT -> MessageCodec.write(requests.submit(call, RequestChecks.CATALOG), out);
                 case READ ->
                     MessageCodec.write(
                             requests.read(call.read(), call.deadlineMillis()),

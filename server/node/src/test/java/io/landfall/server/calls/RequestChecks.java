@@ -39,7 +39,7 @@ public final class RequestChecks {
         return switch (call.getRequestCase()) {
             // A part that could not be read back would stop every member of its collection.
             case SUBMIT ->
-                REQUESTS.submit(ClientCall.of(call).transaction(), CATALOG).bodies().stream()
+                REQUESTS.submit(ClientCall.of(call), CATALOG).bodies().stream()
                         .map(Part::decode)
                         .toList();
             case READ -> REQUESTS.read(ClientCall.of(call).read(), call.getDeadlineMillis());

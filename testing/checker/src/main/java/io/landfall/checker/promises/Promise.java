@@ -25,6 +25,7 @@ public abstract class Promise {
                 new DeclinesHold(),
                 new FunctionsEnd(),
                 new ReplaysAreMarked(),
+                new MetadataIsKept(),
                 new ChecksHeld(),
                 new RefusalsWereTrue(),
                 new RealTimeOrder(),
