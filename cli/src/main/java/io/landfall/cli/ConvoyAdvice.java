@@ -27,7 +27,11 @@ record ConvoyAdvice(Health health) {
         }
         if (!givenUp().isEmpty()) {
             text += "\nGiven up for good: " + StatusReport.some(givenUp())
-                    + ". Calls that need it fail, and no backup can finish: move to a new cluster when you can.";
+                    + (givenUp().stream().anyMatch(group -> group.startsWith("ledger/"))
+                            ? ". A shard's names get no answer, and no backup, snapshot or erasure can finish:"
+                                    + " move to a new cluster."
+                            : ". Calls that need it fail, and backups leave it out. Export what you want of it,"
+                                    + " and then drop it: landfall collections --drop NAME");
         }
         return text;
     }

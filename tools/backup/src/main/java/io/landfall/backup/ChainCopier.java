@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -182,22 +183,31 @@ final class ChainCopier implements Standby.Copier, AutoCloseable {
         if (!manifest.isContinuedBy(catalog)) {
             throw HistoryCheck.otherHistory();
         }
-        manifest.catalog = Manifest.requireKnown(catalog, "the cluster");
+        manifest.replaceCatalog(Manifest.requireKnown(catalog, "the cluster"));
         catalogsTaken = takenBefore + 1;
         return true;
     }
 
     private void copyRows(int number) {
-        Manifest.Group group = group(number);
-        synchronized (group) {
-            copyRows(number, group);
-        }
+        copyUnlessGivenUp(number, group -> copyRows(number, group));
     }
 
     private void copyLog(int number) {
+        copyUnlessGivenUp(number, group -> copyLog(number, group));
+    }
+
+    private void copyUnlessGivenUp(int number, Consumer<Manifest.Group> copy) {
         Manifest.Group group = group(number);
-        synchronized (group) {
-            copyLog(number, group);
+        try {
+            synchronized (group) {
+                if (!manifest.isGivenUp(number)) {
+                    copy.accept(group);
+                }
+            }
+        } catch (BackupException.FellBehind behind) {
+            if (number <= shards() || !tryToCopyCatalog() || !manifest.isGivenUp(number)) {
+                throw behind;
+            }
         }
     }
 

@@ -130,6 +130,10 @@ final class CutCalls {
     }
 
     private void askForCut(FanOut asks, List<Integer> groups, boolean kept, Consumer<ToGateway.CutTaken> next) {
+        if (EveryShard.refusalOfCuts(catalog.get()).orElse(null) instanceof ApiException refusal) {
+            asks.fail(refusal);
+            return;
+        }
         long leftNanos = Math.max(
                 0, asks.exchange.deadlineNanos - asks.exchange.gateway.loop().nanoTime());
         Message request = new ToLedger.TakeCut(groups, kept, (int) NANOSECONDS.toMillis(leftNanos * 3 / 4));

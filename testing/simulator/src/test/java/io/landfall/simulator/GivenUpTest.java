@@ -1,0 +1,293 @@
+package io.landfall.simulator;
+
+import static io.landfall.simulator.BackupSimulationTest.SILENT;
+import static io.landfall.simulator.Scene.part;
+import static io.landfall.simulator.Scene.put;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.landfall.api.Answer;
+import io.landfall.api.ClusterChangesResponse;
+import io.landfall.api.CollectionChange;
+import io.landfall.api.Outcome;
+import io.landfall.api.Reason;
+import io.landfall.backup.Backup;
+import io.landfall.backup.BackupFolder;
+import io.landfall.backup.RestorePlan;
+import io.landfall.backup.Target;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// What a cluster can still do once the collection `dead`, or one of its two shards, has been given up.
+@SuppressWarnings("NullAway.Init")
+class GivenUpTest {
+    private static final int SECOND_SHARD = 2;
+
+    @AutoClose
+    private final Scene scene = new Scene(SimulatedCluster::giveEveryMachineSeveralLoops, "alive", "dead");
+
+    @TempDir
+    Path folder;
+
+    private int dead;
+
+    @BeforeEach
+    void commitOnceInOneRound() {
+        scene.pass(30);
+        dead = scene.call("create_collection { name: 'dead' }").getCollection().getId();
+        scene.commit(addTo("alive") + addTo("dead"));
+        scene.pass(1);
+        assertThat(scene.count("fused")).isOne();
+    }
+
+    @Test
+    void callsThatNeedItFailAtOnce() {
+        giveUpTheCollection();
+        long began = scene.world.nowNanos();
+
+        for (String call : List.of(
+                "read { collection: 'dead' keys: 'n' }",
+                "scan { collection: 'dead' }",
+                "scan { collection: 'dead' local: true }",
+                "changes { collection: 'dead' }",
+                "cut { collections: 'alive' collections: 'dead' }")) {
+            assertThat(scene.call(call).getFailure().getMessage()).as(call).contains("'dead' has been given up");
+        }
+        assertThat(erase("dead").getFailure().getMessage()).contains("'dead' has been given up");
+        assertThat(scene.submit(addTo("alive") + addTo("dead")).getOutcome().getReason())
+                .isEqualTo(Reason.NO_COLLECTION);
+        assertThat(scene.world.nowNanos() - began).isLessThan(1_000_000_000L);
+        assertThat(scene.keys("alive")).containsExactly("n=1");
+    }
+
+    @Test
+    void openTransactionsEndAndNoConfirmedOneIsTakenBack() {
+        scene.access().create("locked");
+        awaitANewConvoy();
+        scene.setFaults("stalls { step: COMMIT collection: 'dead' } stalls { step: COMMIT collection: 'locked' }");
+        Supplier<Answer> _ = scene.start("submit { id: 'half' " + addTo("alive") + addTo("dead") + " }");
+        Answer confirmed =
+                scene.call("submit { id: 'confirmed' atomic: true " + addTo("locked") + addTo("dead") + " }");
+        assertThat(confirmed.getOutcome().getOutcome()).isEqualTo(Outcome.Kind.COMMITTED);
+        scene.pass(0.01);
+        silence(dead);
+        Supplier<Answer> _ =
+                scene.start("submit { id: 'unchecked' " + part("alive", put("k", 1, "")) + addTo("dead") + " }");
+        scene.pass(0.5);
+        scene.cluster.running().forEach(host -> host.machine.crash());
+        scene.cluster.members().forEach(Host::start);
+        scene.pass(30);
+        assertThat(scene.call("deadline_millis: 2000 cut { collections: 'alive' }")
+                        .hasCut())
+                .isFalse();
+
+        giveUp("dead");
+        scene.pass(10);
+
+        assertThat(List.of(lookUp("half"), lookUp("confirmed"), lookUp("unchecked")))
+                .containsExactly(Outcome.Kind.COMMITTED, Outcome.Kind.COMMITTED, Outcome.Kind.LOST);
+        assertThat(scene.keys("alive")).containsExactly("n=2");
+        assertThat(scene.keys("locked")).containsExactly("n=1");
+        assertThat(scene.call("cut { collections: 'alive' }").hasCut()).isTrue();
+    }
+
+    @Test
+    void aKeyThatAddsToItStillExpires() {
+        String expiry = "ttl { seconds: 30 } on_expiry { collection: 'dead' key: 'n' delta: 1 }";
+        scene.commit(part("alive", put("hold", 1, expiry)));
+        giveUpTheCollection();
+        scene.pass(60);
+
+        assertThat(scene.keys("alive")).containsExactly("n=1");
+    }
+
+    @Test
+    void theClustersStreamGoesOnAndSaysWhatItLeavesOut() {
+        String cursor = scene.call("cut { follow: true }").getCut().getCursor();
+        scene.commit(addTo("alive") + addTo("dead"));
+        giveUpTheCollection();
+        scene.commit(addTo("alive"));
+        scene.pass(3);
+
+        List<CollectionChange> changes = new ArrayList<>();
+        for (boolean isCaughtUp = false; !isCaughtUp; ) {
+            Answer answer = scene.call("cluster_changes { cursor: '" + cursor + "' }");
+            assertThat(answer.hasClusterChanges()).as("%s", answer).isTrue();
+            ClusterChangesResponse page = answer.getClusterChanges();
+            page.getEventsList()
+                    .forEach(event -> changes.addAll(event.getTransaction().getChangesList()));
+            cursor = page.getCursor();
+            isCaughtUp = page.getCaughtUp();
+        }
+        assertThat(changes)
+                .map(change -> change.getCollection() + " " + change.getWritesCount() + " " + change.getGivenUp())
+                .containsExactlyInAnyOrder("alive 1 false", "dead 0 true", "alive 1 false");
+    }
+
+    @Test
+    void anotherCollectionCanBeErased() {
+        giveUpTheCollection();
+
+        assertThat(erase("alive").hasErase()).isTrue();
+        assertThat(scene.keys("alive")).isEmpty();
+    }
+
+    @Test
+    void itCanBeDroppedAndNoOldCheckPassesInItsNamesake() {
+        giveUpTheCollection();
+
+        assertThat(scene.call("drop_collection { name: 'dead' }").hasCollection())
+                .isTrue();
+        scene.pass(20);
+        assertThat(scene.count("members_deleted")).isEqualTo(5);
+        assertThat(scene.cluster.isWhole()).isTrue();
+        assertThat(scene.cluster.running())
+                .allMatch(host -> host.status().getConvoys().getGivenUpCount() == 0);
+
+        scene.access().create("dead");
+        scene.pass(10);
+        scene.commit(addTo("alive") + addTo("dead"));
+        String check = part("dead", "checks { key: 'n' revision: 1 }" + put("k", 1, ""));
+        assertThat(scene.submit(check).getOutcome().getReason()).isEqualTo(Reason.STALE);
+        assertThat(scene.keys("dead")).containsExactly("n=1");
+    }
+
+    @Test
+    void backupsGoOnWithoutItAndAnEarlierCutBringsItBack() throws IOException {
+        long whole = backUp(false);
+        scene.commit(addTo("alive") + addTo("dead"));
+        giveUpTheCollection();
+        long lacking = backUp(false);
+
+        assertThat(RestorePlan.choose(new BackupFolder(folder), new Target.Latest(), SILENT)
+                        .warnings())
+                .containsExactly("'dead' was given up, and is left out. Cut " + whole + " is the last that has it.");
+        assertThat(restored(lacking)).containsExactly("alive=2");
+
+        long full = backUp(true);
+        scene.call("drop_collection { name: 'dead' }");
+        scene.access().create("dead");
+        scene.commit(part("dead", put("n", 7, "")));
+        long withANamesake = backUp(false);
+
+        assertThat(restored(whole)).containsExactly("alive=1", "dead=1");
+        assertThat(restored(full)).as("with the later namesake").containsExactly("alive=2", "dead=0");
+        assertThat(restored(withANamesake)).containsExactly("alive=2", "dead=7");
+    }
+
+    @Test
+    void aBackupThatIsWaitingForItGoesOn() throws IOException {
+        backUp(false);
+        scene.commit(addTo("alive") + addTo("dead"));
+        SimulatedAccess access = scene.access();
+        access.beforeStep = step -> {
+            if (step.getGroup() == dead) {
+                access.beforeStep = _ -> {};
+                giveUpTheCollection();
+            }
+        };
+        long cut = Backup.run(access, new BackupFolder(folder), false, SILENT, _ -> false)
+                .last()
+                .cut();
+
+        assertThat(restored(cut)).containsExactly("alive=2");
+    }
+
+    @Test
+    void withoutAShardAllThatNeedsACutIsRefusedAtOnce() throws IOException {
+        backUp(false);
+        String cursor = scene.call("cut { follow: true }").getCut().getCursor();
+        silence(SECOND_SHARD);
+        scene.pass(10);
+        giveUp("ledger/1");
+
+        assertThatThrownBy(() -> backUp(false)).hasMessageContaining("ledger/1 has been given up");
+        assertThat(List.of(
+                        scene.call("cut { collections: 'alive' }"),
+                        scene.call("cluster_changes { cursor: '" + cursor + "' }"),
+                        erase("alive")))
+                .allSatisfy(
+                        answer -> assertThat(answer.getFailure().getMessage()).contains("ledger/1 has been given up"));
+        assertThat(scene.keys("alive")).containsExactly("n=1");
+    }
+
+    /// A stall ends a convoy only at its leader's next look, and one has just passed when this returns.
+    private void awaitANewConvoy() {
+        scene.setFaults("stalls { step: INQUIRE }");
+        scene.pass(5);
+        long before = scene.count("convoy");
+        scene.setFaults("");
+        for (int steps = 0; scene.count("convoy") == before; steps++) {
+            assertThat(steps).isLessThan(5_000);
+            scene.pass(0.002);
+        }
+    }
+
+    private Outcome.Kind lookUp(String id) {
+        return scene.call("deadline_millis: 2000 lookup { id: '" + id + "' }")
+                .getOutcome()
+                .getOutcome();
+    }
+
+    /// Returns the last answer.
+    private Answer erase(String collection) {
+        Answer answer = Answer.getDefaultInstance();
+        for (int steps = 0; steps == 0 || !answer.getErase().getCursor().isEmpty(); steps++) {
+            assertThat(steps).as("%s", answer).isLessThan(300);
+            answer = scene.call("erase { collection: '%s' prefixes: 'n' cursor: '%s' }"
+                    .formatted(collection, answer.getErase().getCursor()));
+        }
+        return answer;
+    }
+
+    private long backUp(boolean full) throws IOException {
+        return Backup.run(scene.access(), new BackupFolder(folder), full, SILENT, _ -> false)
+                .last()
+                .cut();
+    }
+
+    private List<String> restored(long cut) {
+        try (BackupScene fresh = new BackupScene(cut)) {
+            fresh.restore(folder, new Target.AtCut(cut));
+            return fresh.liveCollections().stream()
+                    .sorted()
+                    .map(collection -> collection + "=" + fresh.counter(collection))
+                    .toList();
+        }
+    }
+
+    private void giveUpTheCollection() {
+        silence(dead);
+        scene.pass(10);
+        giveUp("dead");
+    }
+
+    private void silence(int group) {
+        for (Host from : scene.cluster.members()) {
+            scene.cluster.members().forEach(to -> scene.world.wires().mute(group, from.site(), to.site()));
+        }
+    }
+
+    private void giveUp(String group) {
+        CompletableFuture<Void> done = scene.cluster.running().stream()
+                .filter(host -> host.status().getConvoys().getWaitsCount() > 0)
+                .findFirst()
+                .orElseThrow()
+                .nodeService()
+                .giveUp(group);
+        scene.pass(5);
+        assertThat(done).isCompleted();
+    }
+
+    private static String addTo(String collection) {
+        return part(collection, "actions { add { key: 'n' delta: 1 } }");
+    }
+}
