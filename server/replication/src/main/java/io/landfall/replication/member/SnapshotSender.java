@@ -66,7 +66,11 @@ final class SnapshotSender {
 
     /// The position from which the shared log must be kept.
     long pin() {
-        return copies.values().stream().mapToLong(Copy::pin).min().orElse(Long.MAX_VALUE);
+        return copies.values().stream()
+                .filter(Copy::needsTheLog)
+                .mapToLong(Copy::pin)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     void close() {
@@ -107,6 +111,13 @@ final class SnapshotSender {
 
         long pin() {
             return member.log().index().positionAfter(pinnedAfter);
+        }
+
+        /// A copy is remembered for long after its last page, in case that was lost. But once the receiver follows,
+        /// its leader keeps what it needs, and an erasure must not wait.
+        boolean needsTheLog() {
+            long next = Math.min(pinnedAfter + 1, member.log().index().last());
+            return hasPagesLeft() || member.leadsAFollowerWithout(receiver, next);
         }
 
         void tick() {
