@@ -42,6 +42,9 @@ public final class ConvoyEnds {
         /// False once its term is over.
         boolean isWaiting();
 
+        /// No end is known yet, but some group knows that every block through that one is settled.
+        void settled(long mark);
+
         /// Those groups of the roster are given up.
         void doWithout(Set<Integer> groups);
 
@@ -154,6 +157,10 @@ public final class ConvoyEnds {
             Set<Integer> givenUp = Set.copyOf(without);
             var end = ConvoyEnd.of(roster, reports.values(), givenUp);
             boolean isOver = roster.groups().stream().allMatch(this::isDone);
+            long mark = reports.values().stream()
+                    .mapToLong(report -> report instanceof ConvoyReport.Holding holding ? holding.mark() : 0)
+                    .max()
+                    .orElse(0);
             seekers.forEach((group, seeker) -> {
                 if (givenUp.contains(group)) {
                     return;
@@ -164,6 +171,8 @@ public final class ConvoyEnds {
                     seeker.ended(end.getAsLong(), givenUp);
                 } else if (!isDone(group) && !givenUp.isEmpty()) {
                     seeker.doWithout(givenUp);
+                } else if (reports.get(group) instanceof ConvoyReport.Holding holding && holding.mark() < mark) {
+                    seeker.settled(mark);
                 }
             });
             if (isOver) {

@@ -187,6 +187,7 @@ final class ConvoyRecovery {
         private @Nullable ConvoyReport told;
         private Set<Integer> without;
         private boolean hasEnd;
+        private boolean hasLoggedAMark;
 
         Seeking(ConvoyId convoy, LeaderLog term, ConvoyReport first) {
             this.convoy = convoy;
@@ -198,6 +199,23 @@ final class ConvoyRecovery {
         @Override
         public boolean isWaiting() {
             return isWaiting;
+        }
+
+        /// A mark names no convoy, and belongs to the last JOIN. That is this convoy's while its shares are held,
+        /// and the group joins no other before it serves.
+        @Override
+        public void settled(long mark) {
+            onOwnLoop(() -> {
+                if (!hasEnd
+                        && !hasLoggedAMark
+                        && isStopped()
+                        && replica.report(convoy).orElse(null) instanceof ConvoyReport.Holding holding
+                        && !holding.held().isEmpty()
+                        && holding.held().getLast().number() <= mark) {
+                    hasLoggedAMark = true;
+                    term.append(ConvoyEntry.mark(mark), ConvoyRecovery.this::recordChanged);
+                }
+            });
         }
 
         @Override
