@@ -35,6 +35,8 @@ final class Block {
     private final AtomicInteger sharesLeft = new AtomicInteger();
     private long digest;
     private int bytes;
+    private int looks;
+    private int looksWithNoCommit;
     private @Nullable BlockHeader header;
 
     Block(RunningConvoy convoy) {
@@ -118,6 +120,14 @@ final class Block {
 
     boolean hasCommitted() {
         return sharesLeft.get() == 0;
+    }
+
+    /// Whether a share has committed, and has waited for so many calls more than a slow log could explain. A share
+    /// that just misses another's sync commits at most twice as late.
+    boolean lookForAWaitOver(int mostLooks) {
+        looks++;
+        looksWithNoCommit = sharesLeft.get() == header().groups() ? looks : looksWithNoCommit;
+        return looks > mostLooks + 2 * looksWithNoCommit;
     }
 
     /// Lets the answers that waited for it leave.

@@ -187,13 +187,18 @@ final class RunningConvoy implements Convoy {
         }
     }
 
-    /// Gives up if its JOINs, or its oldest block, have not committed in this many calls in a row.
+    /// Gives up if its JOINs, or its oldest block, have not committed in this many calls in a row. A block's groups
+    /// then need new terms, so that is done only for a group that is kept waiting, and not if all are as slow.
     void giveUpIfStuck(int mostLooks) {
         synchronized (this) {
             boolean waits = joining > 0 || (!unsettled.isEmpty() && settled == settledAtLastLook);
             settledAtLastLook = settled;
             looksWithoutProgress = waits ? looksWithoutProgress + 1 : 0;
-            if (hasEnded || looksWithoutProgress <= mostLooks) {
+            boolean keepsAGroupWaiting = joining > 0;
+            for (Block block : unsettled) {
+                keepsAGroupWaiting |= block.lookForAWaitOver(mostLooks);
+            }
+            if (hasEnded || looksWithoutProgress <= mostLooks || !keepsAGroupWaiting) {
                 return;
             }
             wasLate = true;
