@@ -1,6 +1,6 @@
 # Convoys: committing a booking in one round
 
-**Status: built, and off unless nodes run with `--convoys`.** This entry has the design and [the plan](#the-build-plan). [Blocks and fusing, as built](#blocks-and-fusing-as-built) says where the code differs, and what it gains.
+**Status: built, and [on by default](convoys-by-default.md).** This entry has the design and [the plan](#the-build-plan). [Blocks and fusing, as built](#blocks-and-fusing-as-built) says where the code differs, and what it gains.
 
 A *convoy* is a set of groups that one node leads. That node checks a booking in memory, each group logs its share in its own Raft log, and
 the booking is answered when all those entries have committed. That is one round and one fsync in place of two.

@@ -23,11 +23,13 @@ class Faults:
         self.spoiled = set()  # The nodes that the present fault has spoiled or named.
         self.also_listed = []  # Nodes of the operator's inventory that clients do not use.
 
-    async def run(self, names, load):
+    async def run(self, names, load, ways=None):
         self.load = load
         answering = asyncio.ensure_future(self.run_the_timer())
         await asyncio.sleep(2)
         for name in names:
+            if ways and len(self.client.in_use) == 5:
+                await ways.until_fusing()
             start = self.recorder.now()
             self.spoiled, self.cluster.rebooted = set(), set()
             detail = await getattr(self, name)()

@@ -78,7 +78,8 @@ record Plan(
                         protocol.depth(),
                         protocol.turn(),
                         // A patient part outwaits short holds, and so meets revocations more often.
-                        world.chance(0.5) ? Duration.ofMillis(world.pick(List.of(0, 600))) : protocol.patience()),
+                        world.chance(0.5) ? Duration.ofMillis(world.pick(List.of(0, 600))) : protocol.patience(),
+                        protocol.convoys()),
                 new RaftSettings(
                         usual.raft().heartbeat(),
                         world.pick(List.of(8 << 10, 1 << 20)),
@@ -135,7 +136,7 @@ record Plan(
                 retention);
     }
 
-    private Plan withSettings(NodeSettings next) {
+    Plan withSettings(NodeSettings next) {
         return new Plan(
                 nodes,
                 ledgerShards,
@@ -151,9 +152,8 @@ record Plan(
                 retention);
     }
 
-    /// The same, with nodes that form convoys.
-    Plan withConvoys() {
-        return withSettings(settings.withConvoys());
+    Plan withConvoys(boolean next) {
+        return withSettings(settings.withConvoys(next));
     }
 
     /// The same with five founders, few groups and no faults.

@@ -18,7 +18,7 @@ class ConvoyNeighboursTest {
     private static final int TRIES = 25;
 
     @AutoClose
-    private final Scene scene = new Scene(Plans.idle(5, List.of("a")).withConvoys());
+    private final Scene scene = new Scene(Plans.idle(5, List.of("a")));
 
     @Test
     void aFusedCommitEndsAFollowersWaitAtOnce() {

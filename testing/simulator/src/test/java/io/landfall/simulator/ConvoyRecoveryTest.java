@@ -30,9 +30,8 @@ class ConvoyRecoveryTest {
     private static final int GROUP_OF_THE_SHARD = 1;
     private static final String SECRET = "a secret of customer 17";
 
-    private static final Plan PLAN = Plans.idle(
-                    1, IntStream.range(0, 24).mapToObj(i -> "c" + i).toList())
-            .withConvoys();
+    private static final Plan PLAN =
+            Plans.idle(1, IntStream.range(0, 24).mapToObj(i -> "c" + i).toList());
 
     @AutoClose
     private final Scene scene = new Scene(PLAN);
@@ -134,6 +133,22 @@ class ConvoyRecoveryTest {
         scene.pass(20);
 
         assertThat(scene.keys(a)).isEqualTo(scene.keys(b));
+        awaitNothingLeft();
+    }
+
+    @Test
+    void aGroupWhoseLastBlockAnotherKnowsToBeSettledDoesNotWait() {
+        scene.commit(addTo(c));
+        scene.commit(addTo(a, b));
+        silenceB();
+        loseTheLeader();
+        scene.pass(10);
+
+        assertThat(scene.count("convoy_inherited")).isGreaterThanOrEqualTo(3);
+        assertThat(waits()).flatMap(Convoys.Wait::getStoppedList).containsOnly(a, SHARD);
+        assertThat(scene.keys(c)).containsExactly("n=2");
+        scene.world.wires().unmuteAll();
+        assertCounters(2, 2);
         awaitNothingLeft();
     }
 

@@ -17,9 +17,8 @@ import org.junit.jupiter.api.Test;
 
 /// Whole nodes with a running convoy. All times are simulated.
 class ConvoyTest {
-    private final Scene scene = new Scene(
-            SimulatedCluster::giveEveryMachineSeveralLoops,
-            Plans.idle(2, List.of("a", "b", "c")).withConvoys());
+    private final Scene scene =
+            new Scene(SimulatedCluster::giveEveryMachineSeveralLoops, Plans.idle(2, List.of("a", "b", "c")));
     private int probes;
 
     @BeforeEach

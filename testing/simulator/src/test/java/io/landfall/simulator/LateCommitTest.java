@@ -278,7 +278,7 @@ class LateCommitTest {
     }
 
     private void form(int nodes, boolean relayed) {
-        NodeSettings usual = NodeSettings.defaults();
+        NodeSettings usual = NodeSettings.defaults().withConvoys(false);
         NodeSettings settings = relayed ? usual.withRelaying(RelaySettings.alwaysAbove(0)) : usual;
         Plan plan = new Plan(
                 nodes, 1, COLLECTIONS, 0, 0, 0, List.of(), Duration.ZERO, Duration.ZERO, 1 << 20, settings, false);

@@ -104,7 +104,7 @@ class LivingTogetherTest {
         NodeSettings usual = NodeSettings.defaults();
         BalancingSettings balancing = usual.balancing();
         NodeSettings settings = new NodeSettings(
-                usual.protocol().withConvoys(),
+                usual.protocol(),
                 usual.raft(),
                 usual.maxTimeout(),
                 usual.maxHold(),

@@ -187,6 +187,29 @@ class OverloadSceneTest {
     }
 
     @ParameterizedTest
+    @EnumSource(names = {"BLIND", "READ_FIRST"})
+    void aConvoyThatIsOverloadedDoesNoWorseThanTwoRounds(Kind kind) {
+        start();
+        Ceiling ofTwoRounds = ceilingOf(new Traffic("app", kind, () -> anyThreeOf(COLLECTIONS)));
+        scene.close();
+        start(true);
+        Traffic traffic = new Traffic("app", kind, () -> anyThreeOf(COLLECTIONS));
+        Ceiling ceiling = ceilingOf(traffic);
+        assertThat(scene.count("fused")).isGreaterThan(traffic.ended.size() / 2);
+
+        traffic.offer(3 * ceiling.perSecond, 12);
+        for (int spell = 0; spell < 4; spell++) {
+            scene.pass(3);
+            assertThat(traffic.commitsPerSecond(3)).as("spell %d", spell).isGreaterThan(0.8 * ofTwoRounds.perSecond);
+        }
+
+        long recoveredNanos = now() + 3 * SECOND;
+        traffic.offer(ofTwoRounds.perSecond / 3, 5);
+        scene.pass(16);
+        assertThat(traffic.slowestInAHundredSince(recoveredNanos)).isLessThan(Duration.ofMillis(100));
+    }
+
+    @ParameterizedTest
     @EnumSource(names = {"BLIND", "CLAIMS_TO_HAVE_BEGUN"})
     void aModestTenantIsServedBesideOneThatFloods(Kind kind) {
         assertThat(modestWaitBeside(kind)).isLessThan(Duration.ofSeconds(1));
@@ -281,8 +304,13 @@ class OverloadSceneTest {
         return traffic;
     }
 
+    /// Only messages take time here, and a fused booking sends hardly any. So a ceiling is one of two rounds.
     private void start() {
-        scene = new Scene(Plans.idle(5, COLLECTIONS));
+        start(false);
+    }
+
+    private void start(boolean convoys) {
+        scene = new Scene(Plans.idle(5, COLLECTIONS).withConvoys(convoys));
         scene.cluster.members().forEach(host -> host.machine.chargeForMessages(MESSAGE));
     }
 

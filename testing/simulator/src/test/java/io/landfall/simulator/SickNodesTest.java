@@ -36,6 +36,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class SickNodesTest {
     private static final List<String> COLLECTIONS = List.of("a", "b", "c", "d", "e");
     private static final Duration TO_NOTICE = Duration.ofSeconds(20);
+    private static final Duration TO_GATHER = Duration.ofSeconds(5);
     private static final Duration HANG = Duration.ofSeconds(70);
     private static final Duration GLANCE = Duration.ofMillis(500);
     private static final int PROMPT_MILLIS = 1000;
@@ -64,7 +65,11 @@ class SickNodesTest {
             for (Ailment first : Ailment.values()) {
                 Arrays.stream(Ailment.values())
                         .filter(second -> second.compareTo(first) >= 0)
-                        .forEach(second -> pairs.add(Arguments.of(pairs.size() + 1, first, second)));
+                        .forEach(second -> {
+                            int seed = pairs.size() / 2 + 1;
+                            pairs.add(Arguments.of(seed, first, second, false));
+                            pairs.add(Arguments.of(seed, first, second, true));
+                        });
             }
         }
         return pairs.stream();
@@ -77,8 +82,8 @@ class SickNodesTest {
 
     @ParameterizedTest
     @MethodSource("pairs")
-    void threeSoundNodesServeAndStatusCountsNoOthers(int seed, Ailment first, Ailment second) {
-        form(seed);
+    void threeSoundNodesServeAndStatusCountsNoOthers(int seed, Ailment first, Ailment second, boolean convoys) {
+        form(seed, convoys);
         startLoad(Duration.ofMillis(100), 0);
         assertThat(health().failuresTolerated()).isEqualTo(2);
 
@@ -136,16 +141,42 @@ class SickNodesTest {
     @ParameterizedTest
     @CsvSource({"400, 0", "3000, 0", "100, 4000", "1000, 4000"})
     void leadersStayIfEveryStoreIsAsSlow(int taskMillis, int valueBytes) {
-        form(1);
-        leaveLittleRoomIf(valueBytes > 0);
-        startLoad(Duration.ofMillis(50), valueBytes);
+        form(1, false);
         long elections = elections();
 
-        cluster.members().forEach(host -> host.machine.delayStore(Duration.ofMillis(taskMillis)));
-        world.runFor(Duration.ofSeconds(45));
+        slowEveryStore(taskMillis, valueBytes);
 
         assertThat(elections()).isEqualTo(elections);
+    }
+
+    /// One group's backlog may keep the others waiting, and they then take new terms to discard their shares.
+    @ParameterizedTest
+    @CsvSource({"400, 0", "3000, 0", "100, 4000", "1000, 4000"})
+    void soDoesAConvoysLeader(int taskMillis, int valueBytes) {
+        form(1, true);
+        world.runFor(TO_GATHER);
+        List<Integer> led = groupsLed();
+        long elections = elections();
+
+        slowEveryStore(taskMillis, valueBytes);
+
+        assertThat(health().count("fused")).isPositive();
+        assertThat(groupsLed()).isEqualTo(led);
+        assertThat(elections() - elections).isEqualTo(health().count("share_discarded"));
+    }
+
+    private void slowEveryStore(int taskMillis, int valueBytes) {
+        leaveLittleRoomIf(valueBytes > 0);
+        startLoad(Duration.ofMillis(50), valueBytes);
+        cluster.members().forEach(host -> host.machine.delayStore(Duration.ofMillis(taskMillis)));
+        world.runFor(Duration.ofSeconds(45));
         assertThat(health().count("backlogs") > 0).isEqualTo(valueBytes > 0);
+    }
+
+    private List<Integer> groupsLed() {
+        return cluster.members().stream()
+                .map(host -> host.status().getGroupsLed())
+                .toList();
     }
 
     /// A load balancer would take each node in turn out of service, though it holds calls for the successor.
@@ -204,8 +235,12 @@ class SickNodesTest {
     }
 
     private void form(int seed) {
+        form(seed, true);
+    }
+
+    private void form(int seed, boolean convoys) {
         world = new World(seed);
-        Plan plan = Plans.idle(3, COLLECTIONS);
+        Plan plan = Plans.idle(3, COLLECTIONS).withConvoys(convoys);
         cluster = new SimulatedCluster(world, plan);
         calls = newCalls();
         SimulatedWorkload workload = new SimulatedWorkload(world, plan, calls);
@@ -246,6 +281,9 @@ class SickNodesTest {
     private void assertThatStatusIsTrue() {
         for (int glance = 0; glance < 4; glance++) {
             world.runFor(GLANCE);
+            // Of one moment, since leaders are spread again some time after a second node is lost.
+            cluster.running().forEach(Host::refreshStatus);
+            world.runFor(Duration.ofMillis(10));
             Health health = health();
             assertThat(health.isServing())
                     .as("serving, with %s%n%s", sick, cluster)

@@ -150,7 +150,7 @@ class SlowRoundsTest {
         NodeSettings usual = NodeSettings.defaults();
         ProtocolSettings protocol = usual.protocol();
         var settings = new NodeSettings(
-                new ProtocolSettings(depth, protocol.turn(), protocol.patience()),
+                new ProtocolSettings(depth, protocol.turn(), protocol.patience(), protocol.convoys()),
                 usual.raft(),
                 usual.maxTimeout(),
                 usual.maxHold(),

@@ -39,7 +39,7 @@ class StaleRetentionTest {
             Duration.ZERO,
             Duration.ZERO,
             1 << 20,
-            NodeSettings.defaults(),
+            NodeSettings.defaults().withConvoys(false),
             true);
     private final SimulatedCluster cluster = new SimulatedCluster(world, plan);
     private final Calls calls =

@@ -219,7 +219,7 @@ class WhoLeadsTest {
         NodeSettings usual = NodeSettings.defaults();
         BalancingSettings balancing = usual.balancing();
         NodeSettings settings = new NodeSettings(
-                convoys ? usual.protocol().withConvoys() : usual.protocol(),
+                usual.protocol().withConvoys(convoys),
                 usual.raft(),
                 usual.maxTimeout(),
                 usual.maxHold(),

@@ -22,12 +22,23 @@ class AuditTest {
     }
 
     @Test
+    void alsoInTwoRounds(@TempDir Path folder) throws Exception {
+        assertSucceeds(folder, "../audit/run", "--short", "--node-option=--no-convoys");
+    }
+
+    @Test
+    void alsoWhenPowerCutsUnderAConvoyDropAndTearUnsyncedWrites(@TempDir Path folder) throws Exception {
+        assumeTrue(System.getenv("CI") != null || isOnThePath("cc"), "dropping writes needs a C compiler");
+        assertSucceeds(folder, "../audit/run", "--short", "--faults", "lose_unsynced", "tear_unsynced");
+    }
+
+    @Test
     void itFindsCyclesAcrossCollections(@TempDir Path folder) throws Exception {
         assertSucceeds(folder, "../audit/test_serial.py");
     }
 
     private static void assertSucceeds(Path folder, String... command) throws Exception {
-        assumeTrue(System.getenv("CI") != null || hasPython(), "the audit needs python3");
+        assumeTrue(System.getenv("CI") != null || isOnThePath("python3"), "the audit needs python3");
         Path output = folder.resolve("verdict.txt");
         Process audit = new ProcessBuilder(command)
                 .redirectErrorStream(true)
@@ -41,8 +52,8 @@ class AuditTest {
         }
     }
 
-    private static boolean hasPython() {
+    private static boolean isOnThePath(String program) {
         return Arrays.stream(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator))
-                .anyMatch(folder -> Files.isExecutable(Path.of(folder, "python3")));
+                .anyMatch(folder -> Files.isExecutable(Path.of(folder, program)));
     }
 }

@@ -34,26 +34,9 @@ class ClientTest {
     @RegisterExtension
     static final TestCluster cluster = new TestCluster(5);
 
-    private final Landfall landfall = cluster.client();
-    private final String first = cluster.newCollection("first");
+    final Landfall landfall = cluster.client();
+    final String first = cluster.newCollection("first");
     private final String second = cluster.newCollection("second");
-
-    /// A leader may move at any time, which costs a call or two. Chance would have four calls in five forwarded.
-    @Test
-    void callsGoStraightToTheirLeadersOnceThoseAreKnown() {
-        Runnable book = () -> IntStream.range(0, 100)
-                .forEach(_ -> assertThat(landfall.transact(
-                                unique("direct"), tx -> tx.put(first, "n", tx.readInt(first, "n") + 1)))
-                        .isInstanceOf(Outcome.Committed.class));
-        cluster.awaitEvenLeaders();
-        book.run();
-        long before = cluster.counter("forwarded");
-        book.run();
-        long forwarded = cluster.counter("forwarded") - before;
-
-        assertThat(before).isPositive();
-        assertThat(forwarded).isLessThan(30);
-    }
 
     @Test
     void aTransactionThatIsSlowToCrossIsNotStartedAgain() throws IOException {

@@ -35,7 +35,7 @@ class GiveUpTest {
     void start() {
         nodes = LocalCluster.up(
                 folder.resolve("nodes"),
-                TestCluster.settings(5).withLedgerShards(1).withNodeOptions("--convoys", "--tiny-log"));
+                TestCluster.settings(5).withLedgerShards(1).withNodeOptions("--tiny-log"));
     }
 
     @AfterEach

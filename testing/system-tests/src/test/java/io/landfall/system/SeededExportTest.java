@@ -127,8 +127,7 @@ class SeededExportTest {
 
     private LocalCluster formAtTheFirstVersion() {
         LocalCluster nodes = LocalCluster.create(
-                folder.resolve("old"),
-                TestCluster.settings(5).withLedgerShards(1).withNodeOptions("--convoys"));
+                folder.resolve("old"), TestCluster.settings(5).withLedgerShards(1));
         clusters.add(nodes);
         nodes.members().forEach(nodes::launch);
         nodes.members().forEach(nodes::start);

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.landfall.checker.Report;
 import io.landfall.torture.Scenario;
 import java.io.IOException;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SickNodesTortureTest {
-    @Test
-    void threeSoundNodesServeAndStatusCountsNoOthers() throws IOException {
-        Report report = Tortures.survive(Scenario.SICK_NODES);
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void threeSoundNodesServeAndStatusCountsNoOthers(boolean convoys) throws IOException {
+        Report report = Tortures.survive(Scenario.SICK_NODES, convoys);
         assertThat(report.figures())
                 .containsKeys(
                         "fault_hung_log",

@@ -19,26 +19,34 @@ final class Tortures {
     private Tortures() {}
 
     /// Requires every promise to be kept. A failure leaves the history and the nodes' logs in `target/torture/`.
-    static Report survive(Scenario scenario) throws IOException {
-        return survive(scenario, LENGTH);
+    static Report survive(Scenario scenario, boolean convoys) throws IOException {
+        return survive(scenario, convoys, LENGTH);
     }
 
-    static Report survive(Scenario scenario, Duration length) throws IOException {
-        Path evidence = Path.of("target", "torture", scenario.toString());
+    static Report survive(Scenario scenario, boolean convoys, Duration length) throws IOException {
+        String name = scenario + (convoys ? "" : "-in-two-rounds");
+        Path evidence = Path.of("target", "torture", name);
         Report report;
         try {
-            report = new Torture(TorturePlan.of(SEED, length), evidence, false, System.out::println).local(scenario);
+            report = new Torture(
+                            TorturePlan.of(SEED, length).withConvoys(convoys), evidence, false, System.out::println)
+                    .local(scenario);
         } finally {
             try (var logs = Files.newDirectoryStream(Files.createDirectories(evidence), "*.log")) {
                 for (Path log : logs) {
-                    NodeLogs.add(scenario + "-" + log.getFileName(), Files.readAllLines(log, ISO_8859_1));
+                    NodeLogs.add(name + "-" + log.getFileName(), Files.readAllLines(log, ISO_8859_1));
                 }
             }
         }
         assertThat(report.passed())
                 .withFailMessage(
-                        "%s%nEvidence: %s%nAgain: ./landfall torture --scenario %s --seed %d --seconds %d",
-                        report, evidence.toAbsolutePath(), scenario, SEED, length.toSeconds())
+                        "%s%nEvidence: %s%nAgain: ./landfall torture --scenario %s --seed %d --seconds %d%s",
+                        report,
+                        evidence.toAbsolutePath(),
+                        scenario,
+                        SEED,
+                        length.toSeconds(),
+                        convoys ? "" : " --no-convoys")
                 .isTrue();
         return report;
     }

@@ -1,6 +1,7 @@
 package io.landfall.torture;
 
 import io.landfall.api.NodeStatus;
+import io.landfall.local.NodeJvm;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,9 +9,6 @@ import java.util.Map;
 /// Counts the transactions that were fused and those that took two rounds, over all of the nodes' runs. A torture with
 /// convoys in which either was rare has tested only half of the protocol.
 final class BothWays implements AutoCloseable {
-    /// A cell is gathered only on a node with two loops or more.
-    static final List<String> NODE_OPTIONS = List.of("--convoys", "--loops", "2");
-
     private static final List<String> WAYS = List.of("fused", "unfused");
     private static final List<String> ALSO_SHOWN = List.of("convoy", "convoy_inherited", "share_discarded");
     private static final int POLL_MILLIS = 300;
@@ -19,19 +17,34 @@ final class BothWays implements AutoCloseable {
     private record Counter(int node, String name) {}
 
     private final Run run;
+    private final boolean gathers;
     private final Crowd crowd = new Crowd();
     private final Map<Counter, Long> lastSeen = new HashMap<>();
     private final Map<String, Long> totals = new HashMap<>();
     private volatile boolean isOver;
 
-    BothWays(Run run) {
+    /// @param gathers whether the cluster should. If so, this returns only once both ways are in use
+    BothWays(Run run, boolean gathers) {
         this.run = run;
+        this.gathers = gathers;
         crowd.start(() -> {
             while (!isOver) {
                 run.watch().statuses().forEach(this::add);
                 Crowd.sleepMillis(POLL_MILLIS);
             }
         });
+        if (gathers) {
+            try (var _ = Traffic.start(run.plan().rate() / 3 + 1, run.splitRandom(), new MixedClients(run, "first"))) {
+                var _ = run.await(() -> WAYS.stream().allMatch(way -> total(way) >= FEWEST));
+            }
+        }
+    }
+
+    /// A cell is gathered only on a node with two loops or more.
+    static String[] loopsToGather(int nodes) {
+        return new String[] {
+            "--loops", Integer.toString(Math.max(2, NodeJvm.onThisMachine(nodes).loops()))
+        };
     }
 
     private synchronized void add(NodeStatus status) {
@@ -45,8 +58,12 @@ final class BothWays implements AutoCloseable {
         }
     }
 
-    synchronized long fused() {
-        return totals.getOrDefault("fused", 0L);
+    long fused() {
+        return total("fused");
+    }
+
+    private synchronized long total(String name) {
+        return totals.getOrDefault(name, 0L);
     }
 
     @Override
@@ -54,6 +71,9 @@ final class BothWays implements AutoCloseable {
         isOver = true;
         crowd.close();
         totals.forEach(run::count);
+        if (!gathers) {
+            return;
+        }
         var bothWays = run.promise("both-ways", "Transactions were fused, and others took two rounds.");
         for (String way : WAYS) {
             long count = totals.getOrDefault(way, 0L);

@@ -20,9 +20,18 @@ final class MixedClients implements Traffic.Client {
     private final AtomicLong commits = new AtomicLong();
 
     MixedClients(Run run) {
+        this(run, "mixed", run.name() + "-");
+    }
+
+    /// With collections and names of their own.
+    MixedClients(Run run, String kind) {
+        this(run, kind, run.name() + "-" + kind + "-");
+    }
+
+    private MixedClients(Run run, String kind, String prefix) {
         recorder = run.recorder();
-        prefix = run.name() + "-";
-        collections = run.createCollections("mixed", COLLECTIONS);
+        this.prefix = prefix;
+        collections = run.createCollections(kind, COLLECTIONS);
     }
 
     long commits() {

@@ -71,7 +71,6 @@ public enum Scenario {
     String[] nodeOptions() {
         return switch (this) {
             case RESIZING -> new String[] {"--replace-after", "5"};
-            case CONVOYS -> BothWays.NODE_OPTIONS.toArray(String[]::new);
             default -> new String[0];
         };
     }
@@ -85,7 +84,7 @@ public enum Scenario {
         }
     }
 
-    void play(Run run, Nodes nodes, TortureTimer timer) {
+    void play(Run run, Nodes nodes, TortureTimer timer, BothWays ways) {
         Function<RandomGenerator, List<TortureNemesis.Fault>> processes = random -> {
             var faults = new ProcessFaults(run, nodes, random);
             timer.start(faults::badDisks);
@@ -104,8 +103,7 @@ public enum Scenario {
                 }
             }
             case CONVOYS -> {
-                try (var ways = new BothWays(run);
-                        var _ = new Backups(run, nodes)) {
+                try (var _ = new Backups(run, nodes)) {
                     ConvoyFaults faults = new ConvoyFaults(run, nodes, ways, run.splitRandom());
                     faults.awaitFusing();
                     deal(run, _ -> faults.all());
@@ -114,7 +112,7 @@ public enum Scenario {
             case SIDE_LOADS -> {
                 SideLoads loads = new SideLoads(run);
                 try (var _ = loads.start()) {
-                    MIXED.play(run, nodes, timer);
+                    MIXED.play(run, nodes, timer, ways);
                 }
                 nodes.heal();
                 loads.judge();

@@ -28,6 +28,13 @@ public record Torture(TorturePlan plan, Path evidence, boolean keep, Consumer<St
                 : LocalSettings.forTests(NODES)
                         .withLedgerShards(scenario.ledgerShards())
                         .withNodeOptions(scenario.nodeOptions());
+        // A lifetime draws its nodes and their loops, and most such clusters are never gathered.
+        boolean gathers = plan.convoys() && !scenario.lastsALifetime();
+        if (!plan.convoys()) {
+            settings = settings.withNodeOptions("--no-convoys");
+        } else if (gathers) {
+            settings = settings.withNodeOptions(BothWays.loopsToGather(NODES));
+        }
         Files.createDirectories(evidence);
         LocalCluster cluster = LocalCluster.create(Files.createTempDirectory(evidence, "cluster"), settings);
         var onInterrupt = new Thread(cluster::destroy);
@@ -40,7 +47,9 @@ public record Torture(TorturePlan plan, Path evidence, boolean keep, Consumer<St
                 var nodes = new Nodes(run, cluster);
                 run.note(scenario + " with seed " + plan.seed());
                 try (var timer = new TortureTimer(run, nodes)) {
-                    scenario.play(run, nodes, timer);
+                    try (var ways = new BothWays(run, gathers)) {
+                        scenario.play(run, nodes, timer, ways);
+                    }
                     nodes.heal();
                     new Ending(run).finish();
                 }

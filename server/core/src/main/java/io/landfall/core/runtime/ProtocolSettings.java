@@ -9,15 +9,11 @@ import java.time.Duration;
 /// @param patience the least that a transaction waits for a rival before either gives way, however fast the cluster is
 /// @param convoys whether a node commits transactions in one round when it leads all their groups
 public record ProtocolSettings(int depth, Duration turn, Duration patience, boolean convoys) {
-    public ProtocolSettings(int depth, Duration turn, Duration patience) {
-        this(depth, turn, patience, false);
-    }
-
-    public ProtocolSettings withConvoys() {
-        return new ProtocolSettings(depth, turn, patience, true);
+    public ProtocolSettings withConvoys(boolean next) {
+        return new ProtocolSettings(depth, turn, patience, next);
     }
 
     public static ProtocolSettings defaults() {
-        return new ProtocolSettings(256, Duration.ofMillis(200), Duration.ofMillis(10));
+        return new ProtocolSettings(256, Duration.ofMillis(200), Duration.ofMillis(10), true);
     }
 }

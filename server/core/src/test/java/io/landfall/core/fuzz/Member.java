@@ -82,7 +82,8 @@ final class Member implements GroupContext {
     @Override
     public ProtocolSettings settings() {
         ProtocolSettings usual = ProtocolSettings.defaults();
-        return new ProtocolSettings(scene.mix.shape().roundsInFlight(), usual.turn(), usual.patience());
+        return new ProtocolSettings(
+                scene.mix.shape().roundsInFlight(), usual.turn(), usual.patience(), usual.convoys());
     }
 
     @Override

@@ -77,11 +77,16 @@ final class SettingsOptions {
     @Option(names = "--ignore-load", description = "Moves no leader or collection because of its load.")
     boolean ignoreLoad;
 
-    /// Commits a transaction in one round and one fsync, in place of two, when one node leads all its groups. Off,
-    /// because the mechanism is new, and because one group without a majority can then stop the others. Turn it on,
-    /// on every node, in a cluster of five whose waits matter more than that case. See journal/convoys.md.
-    @Option(names = "--convoys", description = "Gathers leaders on one node, which commits in one round.")
-    boolean convoys;
+    /// With `--no-convoys` a group without a majority can never stop another, and the leaders stay spread. That is
+    /// not the default, because every transaction then takes two rounds and two fsyncs, and waits about four times
+    /// as long. Give it to every node if that case matters more than the wait. See journal/convoys-by-default.md.
+    @Option(
+            names = "--convoys",
+            negatable = true,
+            defaultValue = "true",
+            fallbackValue = "true",
+            description = "Gathers leaders on one node, which commits in one round (on). The same on all nodes.")
+    boolean convoys = USUAL.protocol().convoys();
 
     /// Saves connections and packets in a cluster whose load would not yet call for relays. Off, because each relayed
     /// message waits for another hop. Turn it on to test relays on a few nodes. See journal/hubs.md.

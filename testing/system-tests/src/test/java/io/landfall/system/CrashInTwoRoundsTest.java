@@ -1,0 +1,4 @@
+package io.landfall.system;
+
+@TwoRounds
+class CrashInTwoRoundsTest extends CrashTest {}

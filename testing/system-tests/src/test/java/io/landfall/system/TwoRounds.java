@@ -1,0 +1,11 @@
+package io.landfall.system;
+
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+
+/// The class's [TestCluster] runs with `--no-convoys`, so its leaders are spread and nothing is fused.
+@Target(ElementType.TYPE)
+@Retention(RetentionPolicy.RUNTIME)
+@interface TwoRounds {}
