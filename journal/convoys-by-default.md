@@ -21,7 +21,7 @@ Reading for the same mistake found four more:
 | --- | --- |
 | Call them dropped, or refused as a removed collection does | An atomic transaction is confirmed while its parts are staged, and any other before the ledger has it. So a confirmed commit could become a loss or a partial |
 | Call them committed | A successor commits the rest as soon as one part is committed, also those that were never staged |
-| **They go along with the coordinator: staged when asked, committed or dropped when told** | **Chosen.** Any node can answer so, with no state. The other parts decide |
+| **They go along with the coordinator: staged when asked, committed or dropped when told** | **Chosen.** The coordinator's own node answers so, with no state. The other parts decide |
 
 That alone would commit a booking whose check in the dead collection was never made. So one that cannot have been confirmed is cancelled: it is not atomic, and has a living part, of which none is committed. An atomic one may still land unchecked, as the manual already said of blocks.
 A new transaction is lost before any part is asked. A refusal in the collection's name would not do, since the other parts are then discarded before the loss is durable, and a successor would be told "staged".

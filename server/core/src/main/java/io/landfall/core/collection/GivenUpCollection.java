@@ -8,7 +8,8 @@ import io.landfall.core.model.Reason;
 import io.landfall.core.wire.Bytes;
 import org.jspecify.annotations.Nullable;
 
-/// Answers the coordinators for a collection that the operator has given up, so that none waits for it. Any node can.
+/// Answers the coordinators for a collection that the operator has given up, so that none waits for it. Their own nodes
+/// do.
 ///
 /// Invariant: no answer contradicts what a caller may have been told. Nobody knows what became of its parts, so each
 /// goes along with its coordinator, which decides by the other parts. A commit has no revision and no effect.
