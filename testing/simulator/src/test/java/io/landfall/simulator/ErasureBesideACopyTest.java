@@ -27,6 +27,7 @@ class ErasureBesideACopyTest {
                 scene.commit(part("large", "actions { put { key: 'k" + key + "' text: '" + value + "' } }"));
             }
             scene.pass(5);
+            scene.callThrough(0);
             erase(scene, () -> {});
             Host emptied = scene.cluster.members().getLast();
             emptied.machine.losePower();
