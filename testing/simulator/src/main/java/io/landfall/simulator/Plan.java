@@ -111,7 +111,7 @@ record Plan(
         return withSettings(settings.withMostCredits(most));
     }
 
-    /// The same on two or three cells, and long enough for collections to be gathered among the faults.
+    /// The same on two or three cells, whose directory gathers collections after ten seconds.
     Plan withSeveralCells(World world) {
         int cells = world.pick(List.of(2, 2, 3));
         return new Plan(
@@ -122,8 +122,8 @@ record Plan(
                 clients,
                 shortHolds,
                 faults,
-                Duration.ofSeconds(world.pick(List.of(4, 8))),
-                Duration.ofSeconds(30),
+                Duration.ofSeconds(world.pick(List.of(2, 6))),
+                Duration.ofSeconds(15),
                 segmentBytes,
                 new NodeSettings(
                         settings.protocol(),
