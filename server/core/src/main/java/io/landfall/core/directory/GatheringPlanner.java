@@ -199,6 +199,7 @@ final class GatheringPlanner {
         boolean isInVain = each.fusableRate < LEAST_FUSABLE_SHARE * each.rate
                 || each.rate > OVERLOADED * mostRate(draft, each.cell);
         boolean isSpread = each.order.isEmpty() && hosts.contains(each.cell) && each.hasArrived(draft);
+        each.weighAgainst(mostRate(draft, each.cell));
         each.weighingsInVain = isBusy && isInVain ? each.weighingsInVain + 1 : 0;
         each.weighingsSpread = isBusy && isSpread ? each.weighingsSpread + 1 : 0;
         if (each.weighingsSpread >= WEIGHINGS_SPREAD_FOR_GOOD) {

@@ -226,6 +226,16 @@ record LeaderPlan(List<Candidate> nodes, List<Entry> groups, int loops) {
         return new LeaderPlan(left, groups, loops);
     }
 
+    /// The same, if that node has only such a share of its capacity.
+    LeaderPlan withShareOf(int id, double share) {
+        List<Candidate> left = nodes.stream()
+                .map(node -> node.id() == id
+                        ? new Candidate(node.node, node.isPreferred, node.isFit, node.capacity * share)
+                        : node)
+                .toList();
+        return new LeaderPlan(left, groups, loops);
+    }
+
     /// Takes the directory to the third of that order, or as near to it as the preferred zones allow.
     Optional<Move> ofTheDirectory(List<Integer> order) {
         List<Integer> eligible = ids(eligible());

@@ -70,13 +70,14 @@ final class LeaderPlanner {
         return leads.getOrDefault(cell, Lead.NONE);
     }
 
-    /// Returns whether that is a reason to look.
+    /// Returns whether that is a reason to look. A gathered cell's every report is. A gathering's is not, since a
+    /// look at thousands of groups takes tens of milliseconds.
     boolean reported(Node node, Report report) {
         boolean isNews = reports.take(node.id(), report);
         if (node.isActive()) {
             highestHeld.merge(node.cell(), reports.vitals(node.id()).leadSerial(), Math::max);
         }
-        return isNews || leadOf(node.cell()).isGathered();
+        return isNews || !leadOf(node.cell()).order().isEmpty();
     }
 
     /// Whether a node that leads there is sick or short of time.
@@ -205,10 +206,15 @@ final class LeaderPlanner {
         draft.set(draft.group(move.group().id()).homedAt(move.to()));
     }
 
-    /// Of the groups that go by their homes.
+    /// Of the groups that go by their homes. A gathering's leader has only what its gathering leaves of it.
     private LeaderPlan planOf(PlacementDraft draft, int cell, ToDoubleFunction<Group> load) {
         List<Gathering> ofCell = gatherings.in(cell);
-        return planOf(draft, cell, group -> ofCell.stream().noneMatch(each -> each.leads(group.id(), draft)), load);
+        LeaderPlan plan =
+                planOf(draft, cell, group -> ofCell.stream().noneMatch(each -> each.leads(group.id(), draft)), load);
+        for (Gathering each : ofCell) {
+            plan = each.order.isEmpty() ? plan : plan.withShareOf(each.order.getFirst(), each.shareLeft());
+        }
+        return plan;
     }
 
     private LeaderPlan planOf(PlacementDraft draft, int cell, Predicate<Group> includes, ToDoubleFunction<Group> load) {

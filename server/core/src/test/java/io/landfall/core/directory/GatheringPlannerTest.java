@@ -61,6 +61,24 @@ class GatheringPlannerTest {
     }
 
     @Test
+    void aBusyGatheringsLeaderIsSparedTheCellsOtherWork() {
+        perSecond = 70_000;
+        start(10, 2, 20);
+        fleet.runMinutes(4);
+        int gathered = fleet.catalog().groups().size();
+        fleet.createUpTo(100);
+        fleet.load = group -> group.id() >= gathered ? 1_000 : 0;
+        fleet.runMinutes(8);
+
+        for (int leader : leaders()) {
+            assertThat(fleet.catalog().groups())
+                    .filteredOn(group -> group.id() >= gathered && group.home() == leader)
+                    .hasSizeLessThan(6);
+        }
+        assertAtRest();
+    }
+
+    @Test
     void manySmallCommunitiesShareTheLeaders() {
         start(10, 12, 20);
         fleet.runMinutes(5);
