@@ -71,6 +71,19 @@ class LivingTogetherTest {
     }
 
     @Test
+    void theyAreGatheredAlthoughNoTermOfTheDirectoryLastsHalfAMinute() {
+        start(ClusterVersion.HIGHEST);
+        for (int term = 0; term < 4; term++) {
+            book(25);
+            scene().cluster
+                    .host(requireNonNull(leaders.get("directory/0")))
+                    .nodeService()
+                    .stepDown();
+        }
+        assertThat(scene().count("gathering_formed")).isEqualTo(MARKETS);
+    }
+
+    @Test
     void nothingIsGatheredUntilAnUpgradeIsFinalized() {
         start(ClusterVersion.GATHERINGS - 1);
         book(75);

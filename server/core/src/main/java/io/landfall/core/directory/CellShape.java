@@ -102,8 +102,8 @@ final class CellShape {
         mayMoveNanos = nowNanos;
     }
 
-    static CellShape ofAGathering(NodeReports reports, long periodNanos, long nowNanos) {
-        CellShape shape = new CellShape(reports, periodNanos, false, false, nowNanos);
+    static CellShape ofAGathering(NodeReports reports, long periodNanos, boolean mayHaveRested, long nowNanos) {
+        CellShape shape = new CellShape(reports, periodNanos, false, mayHaveRested, nowNanos);
         shape.leastFusedShare = LEAST_FUSED_SHARE_OF_A_GATHERING;
         return shape;
     }

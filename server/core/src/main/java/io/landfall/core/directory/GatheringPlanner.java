@@ -14,6 +14,7 @@ import io.landfall.core.runtime.Convoy;
 import io.landfall.core.runtime.Metric;
 import io.landfall.core.wire.ClusterVersion;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -62,9 +63,6 @@ final class GatheringPlanner {
 
     /// For a collection whose gathering no leader could carry: the rate below which it is tried again.
     private final Map<Integer, Double> rateLimits = new HashMap<>();
-
-    /// For how many weighings in a row each collection has been in a community that is worth gathering.
-    private Map<Integer, Integer> streaks = Map.of();
 
     GatheringPlanner(
             Catalog catalog,
@@ -160,11 +158,12 @@ final class GatheringPlanner {
                 : Communities.of(uses, draft.groupsEver()).stream()
                         .filter(community -> isWorthGathering(community, mostRate))
                         .toList();
-        Map<Integer, Integer> before = streaks;
-        streaks = new HashMap<>();
-        worthy.forEach(community ->
-                community.collections().forEach(id -> streaks.put(id, before.getOrDefault(id, 0) + 1)));
-        worthy.forEach(community -> place(draft, community, hosts));
+        if (!worthy.isEmpty()) {
+            double[][] past = traffic.nearRates(draft.groupsEver(), nowNanos);
+            worthy.stream()
+                    .filter(community -> hasLasted(community, past))
+                    .forEach(community -> place(draft, community, past, hosts));
+        }
         spreadOverCells(draft, hosts);
     }
 
@@ -217,12 +216,21 @@ final class GatheringPlanner {
                 && community.collections().size() <= Convoy.MOST_COLLECTIONS;
     }
 
-    private void place(PlacementDraft draft, Community community, List<Integer> hosts) {
+    /// Whether it was busy all through the last minute. Half of the least rate allows for the samples' chance.
+    private boolean hasLasted(Community community, double[][] past) {
+        return Arrays.stream(past)
+                .allMatch(rates -> community.collections().stream()
+                                .mapToDouble(id -> rates[id])
+                                .sum()
+                        >= leastRate / 2);
+    }
+
+    private void place(PlacementDraft draft, Community community, double[][] past, List<Integer> hosts) {
         List<Integer> loose = community.collections().stream()
                 .filter(id -> draft.has(id) && !byCollection.containsKey(id))
                 .toList();
         List<Integer> lasting = loose.stream()
-                .filter(id -> streaks.getOrDefault(id, 0) >= WEIGHINGS_TO_LAST)
+                .filter(id -> Arrays.stream(past).skip(past.length / 2).anyMatch(rates -> rates[id] > 0))
                 .toList();
         Optional<Gathering> begun = gatherings.stream()
                 .filter(each -> community.collections().stream().anyMatch(each.collections::contains))
@@ -232,7 +240,7 @@ final class GatheringPlanner {
         if (begun.isPresent()) {
             begun.filter(each -> !lasting.isEmpty() && hosts.contains(each.cell) && hasRoom(draft, each, lasting, 0))
                     .ifPresent(each -> join(draft, each, lasting, 0));
-        } else if (2 * lasting.size() > loose.size()) {
+        } else if (!loose.isEmpty()) {
             Gathering chosen = chooseFor(draft, loose, community.rate(), hosts);
             if (chosen != null) {
                 join(draft, chosen, loose, community.rate());

@@ -138,7 +138,8 @@ final class LeaderPlanner {
     /// A gathering is led as a gathered cell is. Its plan has the directory too, whose node it avoids.
     private void order(PlacementDraft draft, Gathering gathering, long nowNanos) {
         if (gathering.shape == null) {
-            gathering.shape = CellShape.ofAGathering(reports, settings.periodNanos(), nowNanos);
+            boolean wasSpread = gathering.order.isEmpty() && gathering.hasArrived(draft);
+            gathering.shape = CellShape.ofAGathering(reports, settings.periodNanos(), wasSpread, nowNanos);
         }
         LeaderPlan plan = planOf(
                 draft,

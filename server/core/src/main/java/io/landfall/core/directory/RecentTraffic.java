@@ -1,22 +1,24 @@
 package io.landfall.core.directory;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.landfall.core.message.ToDirectory;
 import io.landfall.core.model.TrafficSample;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 
-/// The nodes' samples of the last few periods. Kept for one term only.
+/// The nodes' samples of about the last minute, in *stretches* of two periods, of which number 0 is the latest. A new
+/// term is sent them again.
 final class RecentTraffic {
-    /// Seldom used collections need this many periods to show up.
-    private static final int PERIODS_KEPT = 6;
+    private static final int PERIODS_OF_A_STRETCH = 2;
+    static final int STRETCHES = ToDirectory.Traffic.PERIODS_KEPT / PERIODS_OF_A_STRETCH;
 
-    /// Rates go by fewer, so that a burst does not seem to last.
-    private static final int PERIODS_OF_A_RATE = 2;
+    /// Seldom used collections need this many stretches to show up.
+    private static final int STRETCHES_SEARCHED = 3;
 
     /// A sampled transaction.
     ///
@@ -24,20 +26,28 @@ final class RecentTraffic {
     /// @param rate those that it stands for now. An older one stands for none
     record Use(int[] collections, boolean hasNearName, double weight, double rate) {}
 
-    private record Received(long nanos, List<Use> asFresh, List<Use> asOld) {}
+    private record Received(List<Use> asFresh, List<Use> asOld) {}
 
     private final long periodNanos;
 
-    /// The latest first.
-    private final Map<Integer, Deque<Received>> byNode = new TreeMap<>();
+    /// By node, and then by when each ended.
+    private final Map<Integer, NavigableMap<Long, Received>> byNode = new TreeMap<>();
 
     RecentTraffic(long periodNanos) {
         this.periodNanos = periodNanos;
     }
 
+    /// Harmless to repeat.
+    ///
     /// @param isCollection a sample that names any other group is left out
     void add(int node, ToDirectory.Traffic traffic, IntPredicate isCollection, long nowNanos) {
-        Received received = new Received(nowNanos, new ArrayList<>(), new ArrayList<>());
+        NavigableMap<Long, Received> ofNode = byNode.computeIfAbsent(node, _ -> new TreeMap<>());
+        long endNanos = nowNanos - MILLISECONDS.toNanos(traffic.ageMillis());
+        if (!ofNode.subMap(endNanos - periodNanos / 2, endNanos + periodNanos / 2)
+                .isEmpty()) {
+            return;
+        }
+        Received received = new Received(new ArrayList<>(), new ArrayList<>());
         for (TrafficSample sample : traffic.samples()) {
             int[] collections = sample.collections().stream()
                     .mapToInt(id -> id)
@@ -47,30 +57,51 @@ final class RecentTraffic {
             if (weight > 0
                     && collections.length > 0
                     && collections.length == sample.collections().size()) {
-                received.asFresh.add(new Use(collections, sample.hasNearName(), weight, weight / PERIODS_OF_A_RATE));
+                received.asFresh.add(new Use(collections, sample.hasNearName(), weight, weight / PERIODS_OF_A_STRETCH));
                 received.asOld.add(new Use(collections, sample.hasNearName(), weight, 0));
             }
         }
-        Deque<Received> ofNode = byNode.computeIfAbsent(node, _ -> new ArrayDeque<>());
-        ofNode.addFirst(received);
-        if (ofNode.size() > PERIODS_KEPT) {
-            ofNode.removeLast();
-        }
+        ofNode.put(endNanos, received);
+        ofNode.headMap(nowNanos - (ToDirectory.Traffic.PERIODS_KEPT + 1) * periodNanos)
+                .clear();
     }
 
-    /// Some of their collections may have been removed since.
+    /// Of the latest stretches. Some of their collections may have been removed since.
     List<Use> uses(long nowNanos) {
         List<Use> uses = new ArrayList<>();
-        for (Deque<Received> ofNode : byNode.values()) {
-            ofNode.removeIf(each -> nowNanos - each.nanos > PERIODS_KEPT * periodNanos);
-            int nth = 0;
-            for (Received each : ofNode) {
-                // Half a period is slack for a report that is on its way.
-                boolean isFresh = nth++ < PERIODS_OF_A_RATE
-                        && nowNanos - each.nanos < PERIODS_OF_A_RATE * periodNanos + periodNanos / 2;
-                uses.addAll(isFresh ? each.asFresh : each.asOld);
+        for (int stretch = 0; stretch < STRETCHES_SEARCHED; stretch++) {
+            for (Received each : in(stretch, nowNanos)) {
+                uses.addAll(stretch == 0 ? each.asFresh : each.asOld);
             }
         }
         return uses;
+    }
+
+    /// By stretch and collection: the transactions with near names a second, each shared among its parts.
+    double[][] nearRates(int groups, long nowNanos) {
+        double[][] rates = new double[STRETCHES][groups];
+        for (int stretch = 0; stretch < STRETCHES; stretch++) {
+            for (Received each : in(stretch, nowNanos)) {
+                for (Use use : each.asFresh) {
+                    for (int collection : use.collections) {
+                        rates[stretch][collection] += use.hasNearName ? use.rate / use.collections.length : 0;
+                    }
+                }
+            }
+        }
+        return rates;
+    }
+
+    /// Each node's are counted back from its latest, if that is recent, so that a stretch has two of them whenever
+    /// in the period it is asked for.
+    private List<Received> in(int stretch, long nowNanos) {
+        List<Received> found = new ArrayList<>();
+        long lengthNanos = PERIODS_OF_A_STRETCH * periodNanos;
+        for (NavigableMap<Long, Received> ofNode : byNode.values()) {
+            long latestNanos = ofNode.isEmpty() ? nowNanos : Math.max(ofNode.lastKey(), nowNanos - periodNanos * 5 / 4);
+            long untilNanos = latestNanos + periodNanos / 2 - stretch * lengthNanos;
+            found.addAll(ofNode.subMap(untilNanos - lengthNanos, untilNanos).values());
+        }
+        return found;
     }
 }

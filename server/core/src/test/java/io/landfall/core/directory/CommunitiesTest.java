@@ -74,7 +74,7 @@ class CommunitiesTest {
 
     private static List<Community> find(List<TrafficSample> samples, int groups) {
         RecentTraffic recent = new RecentTraffic(1_000_000_000);
-        recent.add(0, new ToDirectory.Traffic(1_000, samples), _ -> true, 0);
+        recent.add(0, new ToDirectory.Traffic(0, 1_000, samples), _ -> true, 0);
         return Communities.of(recent.uses(0), groups);
     }
 }

@@ -111,7 +111,7 @@ final class Fleet {
 
     /// Of one period's transactions.
     void sample(int node, List<TrafficSample> samples) {
-        scheduler.sampled(node, new ToDirectory.Traffic(1000 * periodSeconds, samples));
+        scheduler.sampled(node, new ToDirectory.Traffic(0, 1000 * periodSeconds, samples));
     }
 
     void startNewTerm() {

@@ -144,7 +144,7 @@ class GatheringPlannerTest {
     @Test
     void aNewTermInTheMiddleOfTheMovesCarriesOnAndANightChangesNothing() {
         start(15, 3, 50);
-        fleet.runPeriods(17);
+        fleet.runPeriods(16);
         assertThat(gatherings()).hasSize(3).allMatch(each -> each.order().isEmpty());
         perSecond = 0;
         fleet.startNewTerm();
