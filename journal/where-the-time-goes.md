@@ -2,3 +2,78 @@
 
 **The questions,** which one machine cannot answer, since its packets are free and its five nodes share one disk and one pool of cores.
 On five machines, and on 25 and 100 small ones, how far is a booking's wait from the least that the hardware allows, with two rounds and with a convoy? Are the machines busy, late or waiting? And at what rate does each shape stop holding?
+
+## Method
+
+Virtual machines (AMD EPYC) in three zones, with fsync and without TLS. Their network is tunnelled on their own cores, and their hosts have other tenants. Three 6-core generators ran the benchmark's Tidewell in 300 collections, with `--hops`.
+Every run was checked to its end, with the replicas of one collection in thirty, and no answer was wrong. Each figure is **one run,** so a difference of a third means nothing. Waits are in ms, and CPU and steal in cores.
+
+`tools/machine_time.py` samples each machine's kernel and node beside the load. A booking has no phase that all machines finish, so *half, 90% and last* rank the machines by their mean. Of five, the 90% is the last.
+The bare round trip is a TCP handshake with another zone, during the load. The sampler's own CPU counts as sending. Legs are means around the median of the traced bookings, which are the last few thousand.
+
+**The limit** is what a booking needs on the same links and disks if nothing computes or queues. It reads once and submits once, which is two round trips with the client.
+A convoy adds one round trip and one fsync. Two rounds add four round trips and two fsyncs. The limit of the slowest 1% is taken as the limit plus one round trip at its own p99.
+
+## The first table: 30,000 a second, at `ad052168`
+
+| | Five of 8 cores, two rounds | Five of 8 cores, a convoy | 25 of 2 cores, at 6,000 | 25 of 2 cores, at 30,000 |
+| --- | --- | --- | --- | --- |
+| **Typical booking; its limit** | **52; 17** | **23; 7.7** | **89; 25** | **2,314; 20.** Only 17,300 a second committed |
+| **Slowest 1%; its limit** | **227; 28** | **104; 16** | **866; 50** | Never served; 44 |
+| Bare round trip: median, p99 | 2.3, 11 | 2.0, 8.7 | 3.7, 25 | 2.8, 24 |
+| Leg: four crossings with the client | 9.3 | 8.4 | 20 | 31, with its queue |
+| Leg: waiting for a loop or for credits | 2.2 | 0.9 | 4.8 | 399 |
+| Leg: four messages between leaders | 15 | | 29 | 76 |
+| Leg: deciding, rounds and fsync | 20 | 9.7 | 34 | 70 |
+| A submit on each machine: half, 90%, last | 36, 39, 39 | 11.5, on one | 82, 135, 177 | 133, 174, **1,173** |
+| A round | 8.0, 8.8, 8.8 | 7.7, on one | 11, 21, 30 | 13, 26, 29 |
+| An fsync | 1.8, 2.6, 2.6 | 1.6, 6.2, 6.2 | 1.5, 2.9, 5.6 | 1.7, 5.0, 5.6 |
+| Computing, on the middle machine | 2.3 | 0.9; the leader 4.0 | 0.63 | 0.75 |
+| Sending: the tunnel and the kernel | 1.1 | 0.65; at most 0.9 | 0.69 | 0.65 |
+| Taken by the host: half, last | 0.75, 1.1 | 0.4, 3.5 | 0.28, 1.05 | 0.21, 1.11 |
+| Idle | 4.2 | 6.1 | 0.34 | 0.30 |
+| The busiest loop's thread runs, on the middle machine | 63% | The leader's 66% | 29% | 39% |
+| The disk has a write under way | 75% | 67% | 52% | 43% |
+| For a booking: µs in the nodes, and outside | 385, 179 | 255, 117 | 2,590, 2,742 | 899, 801 |
+| For a booking: packets | 1.3 | 0.5 | 21 | 5.8 |
+| **The machines are mostly** | Waiting for each other | Waiting, but for the leader | Busy with packets | Full |
+| **The last ones were last for** | Steal, and a loop with more groups | Steal on a follower, which a round does not need | Steal | Steal |
+
+**Five machines are three times from the limit either way, and six to eight times in the slowest 1%.** They have half their cores idle. A round takes 7.7 ms where the link and the disk need 3.6, and a crossing takes 2 to 3.7 where the link needs 1.
+That is time in gaps, in turns and behind the fsync in progress. The convoy wins by having half the crossings. Its leader's loops cost 95 µs a booking, so an 8-core leader is not far from full.
+
+Those two runs were the second pair. In the first, one machine lost 4 to 5 cores and others up to 3, and that machine was then replaced:
+
+- Two rounds shed 81,000 bookings, with a median of 377.
+- The convoy held medians of 20 to 45 for 45 s. **Then the planner took its leader for full and spread it, and the median rose to 6.5 s.** A loop that runs free looks 90% busy at half of what it can do.
+
+## Pushing to the limit
+
+| Machines | Traffic | Carried, a second | What gave |
+| --- | --- | --- | --- |
+| 5 of 8 cores, two rounds | A ramp to 90,000, in 600 collections | About 49,000 | Calls waited for credits at one node, with 2.7 cores idle on the middle machine |
+| 15 of 8 cores, two rounds | Five marketplaces, at 150,000 | 92,000 and 95,000 | **One leader.** In the second run the middle machine's submits took 78 ms, and the last one's 969 |
+| 25 of 2 cores | 30,000 | 17,300 and 21,800 | All cores. A loop ran for 36% of the time, and waited for a core for 41% |
+
+**A wrong guess: that the credits starve a cluster whose hosts are noisy.** In each of those runs bookings waited at the door while no loop ran for over two thirds of the time, and a pool aims at only 30 ms over its best time.
+[A patch](experiments/speed/larger-delay-target.patch) raised that target, in the same sittings:
+
+| Target | 25 of 2 cores: carried; starved | 15 of 8 cores: carried; starved |
+| --- | --- | --- |
+| 30 ms | 21,800; 210 | 95,500; 1,629 |
+| 100 ms | | 89,800; 8,048 |
+| 200 ms | 20,400; 41,304 | |
+
+More credits only lengthened the queue inside, where popular keys then starved. The door was reporting a bottleneck, and not making one. We had read a thread's running time as its load, and left out its waits for a core.
+
+**Small machines are full of packets.** The tunnel takes 110 µs or more for each. On 25 of 2 cores:
+
+| | 6,000 a second: p50, p99 | 30,000: carried; p50 |
+| --- | --- | --- |
+| The default, 6,000 writes a second | **69, 202** | 21,800; 948 |
+| `--packet-budget 2000` | 117, 258 | **29,500; 195** |
+| That, with `--beat 5` and a linger of 8 ms | | 28,900; 214 |
+| Ten leading nodes, each with one role | 78, 274 | 18,300; 2,464, with a budget of 2,000 |
+
+So the smaller budget carries the peak, and costs 50 ms at a fifth of it. A budget that falls with the load would have both. A loop's busy share cannot steer it: that was 0.34 to 0.46 at 6,000 with the large budget, and 0.34 to 0.52 at 30,000 with the small one.
+The rate of messages might, and was not tried. With the small budget, the worst spell of both runs came when all nodes flushed their first write buffers together, which took 0.2 to 0.4 cores from machines that had 0.5 idle.
