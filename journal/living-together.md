@@ -27,7 +27,8 @@ A flag in the request would have changed the API and the submit. So such a name'
 ## Learning
 
 Each loop keeps a sample of the transactions that it begins: their collections, and whether the name is near. When the sample is full it is halved, by a hash of each one's number. Taking every *n*th would miss tenants that take turns.
-The cluster sends at most 8,000 in five seconds whatever its load, or 8 from each loop if that is more. The directory keeps half a minute of them, and a cluster of one cell takes none.
+The cluster sends at most 8,000 in five seconds whatever its load, or 8 from each loop if that is more. A cluster of one cell takes none.
+The directory searches the last half minute of them, and gathers a community only if it was busy in each of the last seven stretches of 10 s.
 
 | Search | Verdict |
 | --- | --- |
@@ -36,7 +37,7 @@ The cluster sends at most 8,000 in five seconds whatever its load, or 8 from eac
 | Modularity | Splits a single marketplace, since one community scores zero |
 | **Join each set with its strongest neighbour until two in three of its transactions stay inside** | **Chosen.** It asks the very question that matters, and the sets at least halve in each round |
 
-`CommunitiesTest` finds every collection's marketplace in 30,000 samples, for 1, 2 and 10 of 300 collections and for 100 of 30. The search is skipped unless a near name has used a collection that is in no gathering.
+`CommunitiesTest` finds every collection's marketplace in 30,000 samples, for 1, 2 and 10 of 300 collections and for 100 of 30. With 3,000 samples it joined two marketplaces of 300 in 11 tries of 30, and with 6,000 or more never. The search is skipped unless a near name has used a collection that is in no gathering.
 
 ## Placing
 
@@ -60,3 +61,53 @@ Ten nodes with two loops each, as processes on a machine that others kept overlo
 | From 90 | **89.6%,** of the 90% that do not cross | 4 to 8 ms |
 
 Messages between coordinators and collections fell to 1.4 a booking.
+
+## What failed
+
+**On fifteen real machines the first build gathered nothing in 200 s.** It counted a minute of weighings in the directory's memory. The hosts were busy, the directory's node was shunned again and again, and none of its terms lasted a minute of the load.
+Neither the simulator nor the local run had changed that leader. Nodes now keep their samples and send them again to a new leader, and whether a community has lasted is read from the samples alone.
+The reasons to *dissolve* a gathering, or to move one to a new cell, are still counted within a term. So on such hosts those come late.
+
+**Every report of a gathered cell made the directory look.** A look at 3,000 groups took 35 to 85 ms of CPU in a scripted cluster, on the loop that also follows a convoy. A gathering's load and steal now wait for the next weighing.
+
+**A leader's share of the cell's other groups followed its sampled rate,** and the test of rest failed. It now has two values, with a gap between the rates at which it changes.
+
+**Among the simulator's faults only 7 seeds of 60 formed a gathering.** Those seeds now book calmly first, and 33 of 60 did. Their names hash anywhere, so only about one commit in 90 is fused there. `LivingTogetherTest` has the fusing, with a killed leader, a backup and an upgrade.
+
+## Small machines
+
+The aim was Tidewell at 30,000 a second on 25 and 100 machines of two cores, with a p50 of 50 ms. **It is missed, and nothing here gained anything.**
+
+Tidewell is one community, and a two-core leader could fuse only a fraction of it. So its bookings take two rounds, which is twelve crossings in a row. That left two ideas.
+
+**One message for each leading node.** Not built. The messages that a loop's turn has for one node already share a frame, and frames share a write. On 25 machines at 30,000 a second a booking took 5.5 packets with the default budget and 2.0 with a third of it.
+So [the budget](packet-budget.md) sets the packets, and the number of messages does not.
+
+**Fewer leaders, so fewer links.** With all 25 leading, a node has 27 links. With one node in each cell for the shards and one for the collections, it has 12. We expected each crossing to fall from 7.5 ms to about 4.
+One run each, in one sitting, on 25 machines in three zones whose network is tunnelled on the same cores:
+
+| Who leads | Offered/s | Budget | Committed/s | p50 | p99 | Packets a booking | Mean PEND, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| All 25 | 6,000 | 6,000 | all | **69** | 202 | 23.7 | 7.5 |
+| [Ten, by role](experiments/roles/one-and-one.patch) | 6,000 | 6,000 | all | 78 | 274 | 13.5 | 7.7 |
+| All 25 | 6,000 | 2,000 | all | 117 | 258 | 10.9 | 15.1 |
+| All 25 | 30,000 | 6,000 | 21,800 | 948 | never | 5.5 | 16.1 |
+| All 25 | 30,000 | 2,000 | **29,500** | 195 | never | 2.0 | 16.3 |
+| Ten, by role | 30,000 | 2,000 | 18,300 | 2,464 | never | 2.4 | 17.6 |
+
+The guess was wrong. A leader with fewer links still spends its whole budget, and has more work, so its loop waited for a core 41% of the time.
+
+A milder form lets all nodes lead, [two of a cell the shards and three the collections](experiments/roles/two-and-three.patch). It was tried only on 20 local nodes with a tenth of the budget, at 500 bookings a second on an overloaded host:
+
+| Who leads | Frames a booking | Mean gap, ms | p50 |
+| --- | --- | --- | --- |
+| All, mixed | 54.7 | 14.5 | 107 |
+| Two and three | 48.0 | 13.7 | 110 |
+| One and one, two runs | 29.2, 28.8 | 7.4, 7.3 | 89, 90 |
+
+So one host showed a gain for the narrow form that real machines did not, since its packets cost no CPU. Neither was kept. Clusters of 50 small nodes or more are still led by role as before, and that has not been measured against the alternative.
+
+**What stands in the way.** Twelve crossings of 1.3 ms and two fsyncs of 1.5 make a limit of about 19 ms, and a p50 of 50 leaves under 4 ms for each crossing.
+At 6,000 a second the median machine spent 0.62 cores in the node and 0.76 in the tunnel, and its host took 0.17. More packets would shorten the gaps and lengthen the wait for a core, and fewer do the opposite.
+The ways left are fewer crossings, which atomic transactions have (eight), or a network that does not use the cores.
+Keeping a hundred machines' groups on six cells was considered, and not built: at best it would make them as slow as twenty-five.
