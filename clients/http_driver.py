@@ -1,21 +1,23 @@
-"""The conformance driver for plain HTTP. It runs the `transact` that docs/transact.md prints, and makes no other call."""
+"""The conformance driver for plain HTTP. It runs the code that docs/transact.md prints, and makes no other call."""
 
 import json
 import re
 import sys
 import threading
+from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 from typing import Any
 
 PAGE = (Path(__file__).parents[1] / "docs" / "transact.md").read_text("utf-8")
-SOURCE = re.findall("```python\n(.*?)```", PAGE, re.DOTALL)[0]
+SOURCE, _, WORKERS = re.findall("```python\n(.*?)```", PAGE, re.DOTALL)
 assert len(SOURCE.splitlines()) < 60
 MANUAL: dict[str, Any] = {}
-exec(SOURCE, MANUAL)
+exec(SOURCE + WORKERS, MANUAL)
+CLOSED: defaultdict[str, threading.Event] = defaultdict(threading.Event)
 
-CODES = {3: "INVALID_ARGUMENT", 5: "NOT_FOUND", 6: "ALREADY_EXISTS"}
+CODES = {3: "INVALID_ARGUMENT", 5: "NOT_FOUND", 6: "ALREADY_EXISTS", 9: "FAILED_PRECONDITION", 11: "OUT_OF_RANGE"}
 PRINTING = threading.Lock()
 
 Read = Callable[[str, str], dict[str, Any]]
@@ -68,11 +70,31 @@ def transact(client: dict[str, Any], name: str, fingerprint: str, *steps: str) -
     }
 
 
+def handle(read: Read, change: dict[str, Any]) -> Actions:
+    texts = [write["text"] for write in change["writes"] if "text" in write]
+    return run_steps([step for text in texts for step in text.split(";")], read, {})
+
+
+def perform(client: dict[str, Any], call: str, args: list[str]) -> object:
+    nodes, closed = client["nodes"].split(","), CLOSED[json.dumps(client, sort_keys=True)]
+    match call:
+        case "transact":
+            return transact(client, *args)
+        case "repairs":
+            by_label = dict.fromkeys(args, lambda read, found: run_steps(found["context"].split(";"), read, {}))
+            MANUAL["repairs"](nodes, by_label, closed)
+        case "consume":
+            MANUAL["consume"](nodes, *args, handle, closed)
+        case _:
+            closed.set()
+            return "closed"
+    return "ended"
+
+
 def serve(request: dict[str, Any]) -> None:
     answer: dict[str, Any]
     try:
-        assert request["call"] == "transact"
-        answer = {"result": transact(request["client"], *request["args"])}
+        answer = {"result": perform(request["client"], request["call"], request["args"])}
     except MANUAL["Refused"] as refusal:
         answer = {"error": f"{CODES.get(refusal.args[0]['code'])}: {refusal.args[0]['message']}"}
     except RaisedError:

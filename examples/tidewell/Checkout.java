@@ -17,37 +17,41 @@ class Checkout {
         try (Landfall landfall = Landfall.connect(args.length > 0 ? args[0] : "127.0.0.1:7400")) {
             landfall.createCollection(INVOICES);
             landfall.createCollection(CAPACITY);
-            landfall.transact("stock-" + RUN, tx -> tx.put(CAPACITY, LANE, 6));
+            landfall.transact(landfall.name(), tx -> tx.put(CAPACITY, LANE, 6));
 
-            reserve(landfall, "ada", Duration.ofMinutes(15));
-            reserve(landfall, "bob", Duration.ofMinutes(15));
-            reserve(landfall, "cy", Duration.ofSeconds(1));
+            // A real service stores each cart's name with the cart. Every step's name follows from it.
+            String ada = landfall.name();
+            String bob = landfall.name();
+            String cy = landfall.name();
+            reserve(landfall, ada, Duration.ofMinutes(15));
+            reserve(landfall, bob, Duration.ofMinutes(15));
+            reserve(landfall, cy, Duration.ofSeconds(1));
             IO.println("Ada, Bob and Cy each reserve 2 of the lane's 6 pallets.");
 
-            IO.println("Ada pays: " + pay(landfall, "ada").getClass().getSimpleName());
-            landfall.transact("cancel-bob-" + RUN, tx -> tx.release(CAPACITY, hold("bob")));
+            IO.println("Ada pays: " + pay(landfall, ada, "ada").getClass().getSimpleName());
+            landfall.transact(landfall.name(bob, "cancel"), tx -> tx.release(CAPACITY, hold(bob)));
             IO.println("Bob cancels. Cy walks away.");
-            while (landfall.read(CAPACITY, hold("cy")).getRevision() != 0) {
+            while (landfall.read(CAPACITY, hold(cy)).getRevision() != 0) {
                 Thread.sleep(100);
             }
-            IO.println("Cy pays too late: " + pay(landfall, "cy").message());
+            IO.println("Cy pays too late: " + pay(landfall, cy, "cy").message());
             IO.println(landfall.read(CAPACITY, LANE).getInt() + " pallets are free.");
         }
     }
 
-    static Outcome reserve(Landfall landfall, String shipper, Duration time) {
+    static Outcome reserve(Landfall landfall, String cart, Duration time) {
         return landfall.transact(
-                "reserve-" + shipper + "-" + RUN, tx -> tx.reserve(CAPACITY, hold(shipper), LANE, 2, time));
+                landfall.name(cart, "reserve"), tx -> tx.reserve(CAPACITY, hold(cart), LANE, 2, time));
     }
 
-    static Outcome pay(Landfall landfall, String shipper) {
-        return landfall.transact("pay-" + shipper + "-" + RUN, tx -> {
-            long pallets = tx.confirm(CAPACITY, hold(shipper));
+    static Outcome pay(Landfall landfall, String cart, String shipper) {
+        return landfall.transact(landfall.name(cart, "pay"), tx -> {
+            long pallets = tx.confirm(CAPACITY, hold(cart));
             tx.add(INVOICES, "owed/" + shipper + "/" + RUN, 475 * pallets).atomic();
         });
     }
 
-    static String hold(String shipper) {
-        return "hold/" + shipper + "/" + RUN;
+    static String hold(String cart) {
+        return "hold/" + cart;
     }
 }

@@ -31,7 +31,7 @@ _LONGEST_PAUSE_SECONDS = 0.2
 _LARGE_BYTES = 64 << 10
 # No legal call comes near this. A message of over 4 MiB would end its session, and the calls beside it.
 _MOST_BYTES = 3 << 20
-_PAGED = frozenset(("scan", "changes", "partials", "partial_feed", "cluster_changes", "catch_up"))
+_PAGED = frozenset(("scan", "changes", "partials", "partial_feed", "cluster_changes", "catch_up", "consume"))
 # In an answer, UNAUTHENTICATED means that the session's token ran out, and the next session may have a newer one.
 _UNSERVED = frozenset(
     (Code.UNAVAILABLE, Code.DEADLINE_EXCEEDED, Code.CANCELLED, Code.INTERNAL, Code.UNKNOWN, Code.UNAUTHENTICATED)
@@ -237,7 +237,7 @@ class _Exchange:
 
     def _stop_waiting_for_news(self) -> None:
         """Each fork ends every session, so no session may last as long as a stream's page waits."""
-        if (kind := self._call.WhichOneof("request")) in ("changes", "partial_feed", "cluster_changes"):
+        if (kind := self._call.WhichOneof("request")) in ("changes", "partial_feed", "cluster_changes", "consume"):
             self._call = deepcopy(self._call)  # The stream asks for its next page with the same call.
             getattr(self._call, kind).ClearField("wait")
 

@@ -146,7 +146,7 @@ class ClientPackagesTest {
         assertThat(shell(app, command)).containsIgnoringCase("committed");
 
         assertThat(dev.client().read("orders", "order/" + number).getTransaction())
-                .startsWith("booking-" + number);
+                .matches("\\p{XDigit}{8}-\\p{XDigit}{4}-7\\p{XDigit}{3}-\\p{XDigit}{4}-\\p{XDigit}{12}(~\\d+)?");
         assertThat(dev.client().read("capacity", "lane/HAM-LIS").getInt()).isEqualTo(before - 2);
     }
 

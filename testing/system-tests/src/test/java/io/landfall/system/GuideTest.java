@@ -27,16 +27,15 @@ class GuideTest {
             import io.landfall.api.*;
             import io.landfall.client.Landfall;
             import io.landfall.client.Outcome;
-
-            int saved;
-
-            void save(String cursor) {
-                if (++saved == 5) System.exit(0);
-            }
+            import java.util.concurrent.locks.LockSupport;
 
             void main(String[] args) {
                 Landfall landfall = Landfall.connect(args[0]);
-                String savedCursor = "";
+                // It ends once only the partial that it gives up is left.
+                Thread.ofPlatform().start(() -> {
+                    while (landfall.partials().count() > 1) LockSupport.parkNanos(50_000_000);
+                    landfall.close();
+                });
                 %s
             }
             """;
@@ -46,7 +45,12 @@ class GuideTest {
             throws IOException {
         Landfall landfall = cluster.client();
         List.of("invoices", "capacity").forEach(landfall::createCollection);
-        Stranded.bookings(cluster, "invoices", "capacity", 1);
+        Stranded.bookings(
+                cluster,
+                "invoices",
+                "capacity",
+                List.of("full"),
+                (draft, _) -> draft.label("book").context("owed/17"));
         strand(landfall, "checks", new Draft().expect("capacity", "checks", 0));
         strand(landfall, "puts", new Draft().put("capacity", "puts", 7));
         strand(landfall, "adds", new Draft().expect("capacity", "adds", 0).add("capacity", "adds", -3));
@@ -58,7 +62,7 @@ class GuideTest {
                         .contains(why));
 
         String guide = Files.readString(Command.ROOT.resolve("docs/building.md"));
-        int start = guide.indexOf("landfall.followPartials(");
+        int start = guide.indexOf("landfall.repairs(");
         Path worker = Files.writeString(
                 temp.resolve("Worker.java"), PROGRAM.formatted(guide.substring(start, guide.indexOf("```", start))));
         landfall("java", worker, cluster.addresses()).succeeded();
@@ -77,7 +81,7 @@ class GuideTest {
     private static void strand(Landfall landfall, String id, Draft draft, String lands, String misses) {
         cluster.setFaults(stall(misses, COMMIT));
         var victim = landfall.async()
-                .submit(draft.add(lands, id, 950).toBuilder(id)
+                .submit(draft.label("book").context("owed/17").add(lands, id, 950).toBuilder(id)
                         .setHold(seconds(1))
                         .build());
         Await.until("one part lands", () -> landfall.read(lands, id).getInt() == 950);

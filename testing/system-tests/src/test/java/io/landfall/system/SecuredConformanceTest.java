@@ -147,6 +147,51 @@ class SecuredConformanceTest {
     }
 
     @Test
+    void aTenantsConsumerNeedsOnlyItsOwnGrantsAndNamesAndIsListedToNoOther() throws IOException {
+        Path authority = LocalCluster.authorityIn(dir);
+        landfall(
+                        "token",
+                        "create",
+                        "--authority",
+                        authority,
+                        "--out",
+                        dir.resolve("own.token"),
+                        "--ids",
+                        "own.",
+                        "own",
+                        "write:own.")
+                .succeeded();
+        landfall("token", "create", "--authority", authority, "--out", dir.resolve("next.token"), "next", "write:next.")
+                .succeeded();
+        DrivenClient admin = every.of(plain.withCredentials(caOf("authority"), token("authority/admin.token")))
+                .getFirst();
+        DrivenClient own = admin.with(plain.withCredentials(caOf("authority"), token("own.token")));
+        DrivenClient next = admin.with(plain.withCredentials(caOf("authority"), token("next.token")));
+        admin.call("create", "own.orders");
+        own.transact("own.1", "put own.orders todo/1 text:atomic");
+        assertThat(own.error("consume", "own.worker", "own.orders", "todo/"))
+                .contains("collections --create own.landfall-consumers");
+        admin.call("create", "own.landfall-consumers");
+
+        var running = own.start("consume", "own.worker", "own.orders", "todo/");
+        Await.until(
+                "it has caught up",
+                () -> consumersSeenBy("own.token").matches("(?s).*own.worker +own.orders:todo/ +0 .* ok.*"));
+
+        assertThat(consumersSeenBy("next.token")).doesNotContain("own.");
+        assertThat(next.error("consume", "own.worker", "own.orders", "todo/")).startsWith("PERMISSION_DENIED");
+        assertThat(next.error("consume", "next.worker", "own.orders", "todo/")).startsWith("PERMISSION_DENIED");
+        own.call("close");
+        assertThat(own.resultOf(running).asText()).isEqualTo("ended");
+    }
+
+    private static String consumersSeenBy(String token) {
+        return landfall("consumers", "--dir", dir, "--token-file", dir.resolve(token))
+                .succeeded()
+                .out();
+    }
+
+    @Test
     void wrongCredentialsAreRefusedNotLeftPendingAndNoSecretIsRepeated() throws IOException {
         String admin = token("authority/admin.token");
         Map<String, ClientDriver.Settings> mistakes = Map.of(

@@ -13,6 +13,7 @@ import io.landfall.api.CatchUpResponse;
 import io.landfall.api.Change;
 import io.landfall.api.ChangesResponse;
 import io.landfall.api.ClusterChangesResponse;
+import io.landfall.api.ConsumeResponse;
 import io.landfall.api.SnapshotEntries;
 import io.landfall.api.SnapshotResponse;
 import io.landfall.server.calls.ClientAnswer;
@@ -128,6 +129,13 @@ final class DecodedSizes {
             case Answer any when any.hasClusterChanges() -> ofAnswer(any.getClusterChanges());
             case Answer any when any.hasSnapshot() -> ofAnswer(any.getSnapshot());
             case Answer any when any.hasCatchUp() -> ofAnswer(any.getCatchUp());
+            case Answer any when any.hasConsume() -> ofAnswer(any.getConsume());
+            case ConsumeResponse batch ->
+                ofItems(
+                        batch,
+                        batch.getChangesList().stream()
+                                .mapToInt(change -> 1 + change.getWritesCount())
+                                .sum());
             case CatchUpResponse page -> ofItems(page, page.getEntriesCount());
             case BackupResponse page -> ofItems(page, page.getCatalog().getCollectionsCount());
             case SnapshotResponse snapshot ->

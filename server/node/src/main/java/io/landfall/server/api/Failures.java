@@ -89,8 +89,26 @@ final class Failures {
     static Failure inPlaceOf(ClientAnswer answer) {
         return inPlaceOfAnswer(
                 switch (answer.kind()) {
-                    case READ, SCAN, CHANGES, PARTIALS, PARTIAL_FEED, SNAPSHOT, CUT, CATCH_UP, CLUSTER_CHANGES -> true;
-                    case FAILURE, COLLECTION, COLLECTIONS, ERASE, OUTCOME, AGAIN, RETHROW, RESPONSE_NOT_SET -> false;
+                    case READ,
+                            SCAN,
+                            CHANGES,
+                            PARTIALS,
+                            PARTIAL_FEED,
+                            SNAPSHOT,
+                            CUT,
+                            CATCH_UP,
+                            CLUSTER_CHANGES,
+                            CONSUMERS -> true;
+                    case FAILURE,
+                            COLLECTION,
+                            COLLECTIONS,
+                            ERASE,
+                            OUTCOME,
+                            AGAIN,
+                            RETHROW,
+                            CONSUME,
+                            CONSUMER,
+                            RESPONSE_NOT_SET -> false;
                 });
     }
 

@@ -5,15 +5,24 @@ import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.ServiceRequestContext;
+import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import io.landfall.api.Consumer;
+import io.landfall.api.ListConsumersRequest;
 import io.landfall.api.NodeStatus;
 import io.landfall.server.budget.Coalescer;
 import io.landfall.server.budget.Reservation;
+import io.landfall.server.consumers.ConsumerCalls;
 import io.landfall.server.metrics.MetricsSnapshot;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /// The node's status for load balancers, for Prometheus and for people.
 final class Monitoring {
     private static final MediaType PROMETHEUS = MediaType.parse("text/plain; version=0.0.4; charset=utf-8");
+
+    private static final int CONSUMERS_MILLIS = 1_500;
 
     private final Backend backend;
     private final Coalescer<byte[]> scrapes = new Coalescer<>(this::scrape);
@@ -67,6 +76,25 @@ final class Monitoring {
                 .thenCompose(status -> (status.getState() == NodeStatus.State.EMPTY
                                 ? CompletableFuture.completedFuture(MetricsSnapshot.none())
                                 : backend.nodeService().readings())
-                        .thenApplyAsync(readings -> PrometheusMetrics.scrape(status, readings)));
+                        .thenCombineAsync(
+                                consumers(status),
+                                (readings, consumers) -> PrometheusMetrics.scrape(status, readings, consumers)));
+    }
+
+    /// Only the directory's members ask, so that a scrape of every node costs the same in a cluster of any size.
+    private CompletableFuture<List<Consumer>> consumers(NodeStatus status) {
+        if (!status.getHoldsDirectory()
+                || !ConsumerCalls.anyIn(backend.nodeService().catalog())) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        CompletableFuture<Answer> found = new CompletableFuture<>();
+        Call list = Call.newBuilder()
+                .setDeadlineMillis(CONSUMERS_MILLIS)
+                .setListConsumers(ListConsumersRequest.getDefaultInstance())
+                .build();
+        backend.nodeService().call(List.of(list), found::complete);
+        // A node whose loop hangs must still be scraped.
+        return found.completeOnTimeout(Answer.getDefaultInstance(), 2 * CONSUMERS_MILLIS, TimeUnit.MILLISECONDS)
+                .thenApply(answer -> answer.getConsumers().getConsumersList());
     }
 }

@@ -60,7 +60,15 @@ public final class RequestChecks {
             case CLUSTER_CHANGES ->
                 ClusterCursor.parse(call.getClusterChanges().getCursor(), 0, 3).toString();
             case CATCH_UP -> CatchUpCall.plan(call.getCatchUp(), CATALOG);
-            case SNAPSHOT, CUT, DROP_COLLECTION, ERASE, LIST_COLLECTIONS, REQUEST_NOT_SET -> call;
+            case CONSUME,
+                    LIST_CONSUMERS,
+                    MOVE_CONSUMER,
+                    SNAPSHOT,
+                    CUT,
+                    DROP_COLLECTION,
+                    ERASE,
+                    LIST_COLLECTIONS,
+                    REQUEST_NOT_SET -> call;
         };
     }
 
