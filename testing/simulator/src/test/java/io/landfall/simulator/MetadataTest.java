@@ -122,7 +122,7 @@ class MetadataTest {
                     .containsExactly(OF_A_PARTIAL);
             assertThat(lookUp(restored, later).getReason()).isEqualTo(Reason.UNDONE);
             assertThat(said(lookUp(restored, later))).isEqualTo(OF_A_COMMIT);
-            assertThat(undone).map(each -> each.metadata().result().toString()).containsExactly("no. 7");
+            assertThat(undone).map(each -> each.metadata().get("result")).containsExactly("no. 7");
         }
     }
 
