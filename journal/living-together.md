@@ -28,7 +28,7 @@ A flag in the request would have changed the API and the submit. So such a name'
 
 Each loop keeps a sample of the transactions that it begins: their collections, and whether the name is near. When the sample is full it is halved, by a hash of each one's number. Taking every *n*th would miss tenants that take turns.
 The cluster sends at most 8,000 in five seconds whatever its load, or 8 from each loop if that is more. A cluster of one cell takes none.
-The directory searches the last half minute of them, and gathers a community only if it was busy in each of the last seven stretches of 10 s.
+The directory searches the last half minute of them, and gathers a community only if it was busy in six of the last seven stretches of 10 s.
 
 | Search | Verdict |
 | --- | --- |

@@ -216,13 +216,16 @@ final class GatheringPlanner {
                 && community.collections().size() <= Convoy.MOST_COLLECTIONS;
     }
 
-    /// Whether it was busy all through the last minute. Half of the least rate allows for the samples' chance.
+    /// Whether it was busy through the last minute, but for one stall. Half of the least rate allows for the
+    /// samples' chance.
     private boolean hasLasted(Community community, double[][] past) {
-        return Arrays.stream(past)
-                .allMatch(rates -> community.collections().stream()
+        long quietStretches = Arrays.stream(past)
+                .filter(rates -> community.collections().stream()
                                 .mapToDouble(id -> rates[id])
                                 .sum()
-                        >= leastRate / 2);
+                        < leastRate / 2)
+                .count();
+        return quietStretches <= 1;
     }
 
     private void place(PlacementDraft draft, Community community, double[][] past, List<Integer> hosts) {

@@ -142,9 +142,21 @@ class GatheringPlannerTest {
     }
 
     @Test
+    void aShortStallInEveryMinuteDoesNotKeepThemApart() {
+        start(10, 2, 20);
+        for (int minute = 0; minute < 3; minute++) {
+            perSecond = 60_000;
+            fleet.runPeriods(9);
+            perSecond = 0;
+            fleet.runPeriods(3);
+        }
+        assertThat(gatherings()).hasSize(2);
+    }
+
+    @Test
     void aNewTermInTheMiddleOfTheMovesCarriesOnAndANightChangesNothing() {
         start(15, 3, 50);
-        fleet.runPeriods(16);
+        fleet.runPeriods(14);
         assertThat(gatherings()).hasSize(3).allMatch(each -> each.order().isEmpty());
         perSecond = 0;
         fleet.startNewTerm();
