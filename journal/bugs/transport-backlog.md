@@ -7,7 +7,7 @@ Nodes with 512 MiB exited within a minute, and one with 8 GiB after 741 MB of pi
 
 **The fix.** `Connections.disconnect` cuts the socket 2 s after an orderly close. `TransportBacklog` counts each write until the socket has taken it, each piece of a body until it is released, and each refused
 stream. It charges that to the address, beyond the 16 KiB that a connection is charged anyway, and cuts the connection only when the address's reserve is gone too. The body of a refused request is dropped as it comes.
-`Http1Input` passes on one `OPTIONS *`, and nothing after a close. [Overload](../../docs/concepts/overload.md#when-an-open-connection-is-closed) lists every reason for a close.
+`Http1Input` passes on one `OPTIONS *`, and nothing after a close. [Overload](../../docs/reference/safety-limits.md#when-an-open-connection-is-closed) lists every reason for a close.
 
 Two siblings let any token leave 3 MiB behind on each stream, uncharged and with no time limit. A session or a followed stream gave back a message's charge when Armeria called the stream ready, which is before the message has a window.
 `WatchedResponse` now tells when the socket has taken it. And a session that ended gave back the charge for its last message, which now lasts until the stream closes.

@@ -50,7 +50,7 @@ class FinishCost implements Clocks {
             sink += call.kind() == Call.RequestCase.READ ? call.read().collection().length() : call.transaction().partCount();
             answers.accept(new ClientAnswer.Encoded(call.tag(), Answer.ResponseCase.OUTCOME, ByteString.EMPTY));
         });
-        BiConsumer<List<ClientCall>, Consumer<ClientAnswer>> front = asRun ? new TransactCalls(router, new FinishCost())::run : router;
+        BiConsumer<List<ClientCall>, Consumer<ClientAnswer>> front = asRun ? new TransactCalls(router, io.landfall.transact.Room.NONE, new FinishCost())::run : router;
         long before = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         for (int i = 0; i < 10_000; i++) {
             front.accept(batch.stream().map(bytes -> ClientCall.decode(bytes, 0, bytes.length)).toList(), _ -> sink++);

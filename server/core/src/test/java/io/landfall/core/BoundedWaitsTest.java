@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.core.message.ToCollection.Step.Verb;
+import io.landfall.core.message.ToCollection.TryTurn;
 import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.KeyState;
 import io.landfall.core.model.PartState;
@@ -196,6 +197,24 @@ class BoundedWaitsTest {
         assertThat(rivals.partState(3)).isEqualTo(new PartState.Refused(Reason.STALE, HOT));
         assertThatThrownBy(() -> assertThat(rivals.partState(4)).isEqualTo(PartState.staged()))
                 .isInstanceOf(AssertionError.class);
+    }
+
+    @Test
+    void aPassKeepsItsKeyForItsLeaseButNotSoonAfterItsClientHasWastedOne() {
+        rig.receiveNow(new TryTurn(
+                rivals.turnOf(1, rig.wallMillis() * 1_000, false, COLD), TryTurn.WAITS, 3_000, TryTurn.Line.NONE));
+        rivals.pend(8, addOne(COLD));
+        rig.pass(2_900);
+        assertThat(rivals.partState(8)).isEqualTo(PartState.absent());
+        rig.pass(200);
+        rivals.step(Verb.COMMIT, 8);
+
+        rig.receiveNow(new TryTurn(
+                rivals.turnOf(2, rig.wallMillis() * 1_000, false, COLD), TryTurn.WAITS, 3_000, TryTurn.Line.NONE));
+        rivals.pend(9, addOne(COLD));
+        rig.pass(300);
+
+        assertThat(rivals.partState(9)).isEqualTo(PartState.staged());
     }
 
     private void runTwiceInVain(int millis) {

@@ -19,6 +19,8 @@ class FalseAgeTest {
 
     private final Rig rig = new Rig(20, CollectionReplica::new);
     private int forged;
+    private boolean hasPass;
+    private boolean forgesPasses;
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -28,7 +30,21 @@ class FalseAgeTest {
         assertThat(answersWith(2)).isPositive();
     }
 
-    /// See "A caller that lies about its age" among the known issues.
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soIsAReaderWithAPassWhateverThoseNamesReadFirstAndEvenIfTheyClaimPasses(boolean claimPasses) {
+        hasPass = true;
+        forgesPasses = claimPasses;
+        while (forged <= 10) {
+            forgeInTwoReads();
+            rig.pass(10);
+        }
+        waitForAnAnswer(this::forgeInTwoReads);
+
+        assertThat(answersWith(2)).isPositive();
+    }
+
+    /// See "Readers that queue at their keys" among the known issues.
     @Test
     void knownIssueButNotIfEachOfThoseNamesReadsAnotherKeyFirst() {
         waitForAnAnswer(this::forgeInTwoReads);
@@ -46,7 +62,7 @@ class FalseAgeTest {
                 2_000);
         for (int millis = 0; millis < 7_000 && answersWith(2) == 0; millis += 10) {
             if (millis % 1_000 == 0) {
-                rig.receiveNow(honest);
+                rig.receiveNow(hasPass ? withPass(honest) : honest);
             }
             rig.pass(10);
             forger.run();
@@ -67,8 +83,13 @@ class FalseAgeTest {
             Bytes name = Bytes.of("forged-" + forged++);
             rig.receiveNow(
                     new ToCollection.TakeTurn(new ToCollection.Read(List.of(name, name, name)), name, 1, false, 2_000));
-            rig.receiveNow(new ToCollection.TakeTurn(new ToCollection.Read(List.of(KEY)), name, 1, false, 2_000));
+            var turn = new ToCollection.TakeTurn(new ToCollection.Read(List.of(KEY)), name, 1, false, 2_000);
+            rig.receiveNow(forgesPasses ? withPass(turn) : turn);
         }
+    }
+
+    private static ToCollection withPass(ToCollection.TakeTurn turn) {
+        return new ToCollection.TryTurn(turn, ToCollection.TryTurn.WAITS, 200, ToCollection.TryTurn.Line.NONE);
     }
 
     private long answersWith(int keys) {

@@ -1,5 +1,6 @@
 package io.landfall.core;
 
+import static io.landfall.core.HotKeyCaller.Style.QUEUED;
 import static io.landfall.core.HotKeyCaller.Style.SUBMIT;
 import static io.landfall.core.HotKeyCaller.Style.TRANSACT;
 import static io.landfall.core.HotKeyCaller.Style.UNDATED;
@@ -19,8 +20,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /// Mixes of readers, blind writers and adds on a hot key in each of two collections, in simulated time. The keys serve
 /// about 22 exclusive transactions a second.
@@ -30,6 +32,10 @@ class LastingOverloadTest {
             kind(TRANSACT, READ_AND_PUT, 1, 2),
             kind(TRANSACT, READ_AND_PUT, 2, 1),
             kind(TRANSACT, CHECK, 1, 2),
+            kind(QUEUED, READ_AND_PUT, 1),
+            kind(QUEUED, READ_AND_PUT, 1, 2),
+            kind(QUEUED, READ_AND_PUT, 2, 1),
+            kind(QUEUED, CHECK, 1, 2),
             kind(UNDATED, READ_AND_PUT, 1),
             kind(UNDATED, READ_AND_PUT, 1, 2),
             kind(UNDATED, READ_AND_PUT, 2, 1));
@@ -39,10 +45,14 @@ class LastingOverloadTest {
             kind(SUBMIT, ADD, 1, 2),
             kind(TRANSACT, PUT, 1, 2),
             kind(TRANSACT, ADD, 1, 2),
+            kind(QUEUED, PUT, 1, 2),
+            kind(QUEUED, ADD, 1, 2),
             kind(UNDATED, PUT, 1, 2));
     private static final List<Kind> SLOW_READERS = List.of(
             new Kind(TRANSACT, READ_AND_PUT, List.of(1), 3_000),
             new Kind(TRANSACT, READ_AND_PUT, List.of(1, 2), 500),
+            new Kind(QUEUED, READ_AND_PUT, List.of(1), 3_000),
+            new Kind(QUEUED, READ_AND_PUT, List.of(1, 2), 500),
             new Kind(UNDATED, READ_AND_PUT, List.of(1, 2), 500));
 
     private final Leaders leaders = new Leaders(2);
@@ -83,7 +93,7 @@ class LastingOverloadTest {
     }
 
     static List<Kind> slowReaders() {
-        return SLOW_READERS.stream().filter(kind -> kind.style() == TRANSACT).toList();
+        return SLOW_READERS.stream().filter(kind -> kind.style() != UNDATED).toList();
     }
 
     @ParameterizedTest
@@ -93,20 +103,25 @@ class LastingOverloadTest {
         assertThat(fewestCommitsInTenSecondsOfTheSurge()).isGreaterThan(40);
     }
 
-    /// See "Overloaded keys that are read together" in the known issues. The limit of all other mixes is expected to
-    /// fail if no caller gives an age. Half of what the keys could serve is expected to fail for all.
+    /// In the waiting room they get four fifths of what one key serves. See "Readers that queue at their keys" in
+    /// the known issues for the others. The limit of all other mixes is expected to fail if no caller gives an age.
     @ParameterizedTest
     @MethodSource("crossings")
     void readersThatCrossCommitNearTheCeiling(List<Kind> mix) {
         assertThatASurgeStarvesNobodyAndEnds(mix);
         long fewest = fewestCommitsInTenSecondsOfTheSurge();
+
         assertThat(fewest).isGreaterThan(10);
         if (mix.stream().allMatch(kind -> kind.style() == UNDATED)) {
             assertThatThrownBy(() -> assertThat(fewest).isGreaterThan(40)).isInstanceOf(AssertionError.class);
         } else {
             assertThat(fewest).isGreaterThan(40);
         }
-        assertThatThrownBy(() -> assertThat(fewest).isGreaterThan(110)).isInstanceOf(AssertionError.class);
+        if (mix.stream().allMatch(kind -> kind.style() == TRANSACT)) {
+            assertThat(fewest).isGreaterThan(176);
+        } else if (mix.stream().noneMatch(kind -> kind.style() == TRANSACT)) {
+            assertThatThrownBy(() -> assertThat(fewest).isGreaterThan(110)).isInstanceOf(AssertionError.class);
+        }
     }
 
     private long fewestCommitsInTenSecondsOfTheSurge() {
@@ -130,10 +145,11 @@ class LastingOverloadTest {
                 .allMatch(call -> call.end != End.SATURATED && call.tookMillis() < 5_000);
     }
 
-    @Test
-    void aBurstOfReadersThatHasBeenLetInAllGetsThrough() {
+    @ParameterizedTest
+    @EnumSource(names = {"TRANSACT", "QUEUED"})
+    void aBurstOfReadersThatHasBeenLetInAllGetsThrough(Style style) {
         for (int i = 0; i < 40; i++) {
-            start(READERS.get(1 + i % 2));
+            start(kind(style, READ_AND_PUT, 1 + i % 2, 2 - i % 2));
             leaders.pass(1);
         }
         leaders.pass(HotKeyCaller.DEADLINE_MILLIS);
@@ -168,9 +184,9 @@ class LastingOverloadTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {3_000, 5_000})
-    void neitherOfTwoSlowFunctionsIsRefused(int workMillis) {
-        Kind slow = new Kind(TRANSACT, READ_AND_PUT, List.of(1), workMillis);
+    @CsvSource({"TRANSACT, 3000", "TRANSACT, 5000", "QUEUED, 3000", "QUEUED, 5000"})
+    void neitherOfTwoSlowFunctionsIsRefused(Style style, int workMillis) {
+        Kind slow = new Kind(style, READ_AND_PUT, List.of(1), workMillis);
         leaders.after(1_000, () -> start(slow));
         leaders.after(1_500, () -> start(slow));
         offer(List.of(kind(SUBMIT, ADD, 1)), 5, 35);

@@ -9,6 +9,7 @@ import io.landfall.core.coordinator.Coordinator;
 import io.landfall.core.ledger.LedgerReplica;
 import io.landfall.core.message.Message;
 import io.landfall.core.message.ReplyAddress;
+import io.landfall.core.model.WantedKey;
 import io.landfall.core.runtime.GroupContext;
 import io.landfall.core.runtime.GroupRows;
 import io.landfall.core.runtime.LeaderLog;
@@ -42,6 +43,7 @@ final class Leaders {
             new PriorityQueue<>(Comparator.comparingLong(Event::atNanos).thenComparingLong(Event::order));
     private final List<Leader> groups = new ArrayList<>();
     private final Map<Long, Consumer<Message>> calls = new HashMap<>();
+    private final Map<List<Long>, Long> linesUntilMillis = new HashMap<>();
     private long nowNanos;
     private long order;
 
@@ -69,6 +71,15 @@ final class Leaders {
         ReplyAddress from = new ReplyAddress(0, -1, order++);
         calls.put(from.call(), answer);
         after(delay(HOP_MILLIS), () -> groups.get(group).runner.receive(from, request));
+    }
+
+    /// Whether the callers' node has lately heard that others wait for the key in the room.
+    boolean hasLine(WantedKey key) {
+        return millis() < linesUntilMillis.getOrDefault(List.of((long) key.collection(), key.hash()), 0L);
+    }
+
+    void noteLine(WantedKey key, boolean exists) {
+        linesUntilMillis.put(List.of((long) key.collection(), key.hash()), exists ? millis() + 400 : 0);
     }
 
     void pass(long millis) {

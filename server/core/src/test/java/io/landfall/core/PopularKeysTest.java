@@ -3,7 +3,6 @@ package io.landfall.core;
 import static io.landfall.core.HotKeyCaller.Style.TRANSACT;
 import static io.landfall.core.HotKeyCaller.Use.READ_AND_PUT;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.core.HotKeyCaller.End;
 import io.landfall.core.HotKeyCaller.Kind;
@@ -12,11 +11,12 @@ import io.landfall.core.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/// Each booking uses one of ten keys in each of three collections, in simulated time. No key is asked for more than 6
-/// bookings a second, and each could serve about 22.
+/// Each booking uses one of ten keys in each of three collections, in simulated time. One key alone serves about 22
+/// a second.
 class PopularKeysTest {
     private final Leaders leaders = new Leaders(3);
     private final List<HotKeyCaller> calls = new ArrayList<>();
@@ -27,15 +27,37 @@ class PopularKeysTest {
         assertThat(shareCommitted(use, inAnyOrder, perSecond)).isGreaterThan(0.99);
     }
 
-    /// See "Bookings that each use several popular keys" among the known issues.
     @ParameterizedTest
     @CsvSource({"false, 60", "true, 40"})
-    void knownIssueButReadersCollapseAtAHigherRate(boolean inAnyOrder, int perSecond) {
-        double share = shareCommitted(READ_AND_PUT, inAnyOrder, perSecond);
-
+    void soDoReadersAtAHigherRate(boolean inAnyOrder, int perSecond) {
+        assertThat(shareCommitted(READ_AND_PUT, inAnyOrder, perSecond)).isGreaterThan(0.99);
         assertThat(calls).extracting(call -> call.end).isSubsetOf(End.COMMITTED, End.SATURATED);
-        assertThat(share).isGreaterThan(0.25);
-        assertThatThrownBy(() -> assertThat(share).isGreaterThan(0.99)).isInstanceOf(AssertionError.class);
+    }
+
+    /// @param uses each booking has one of these
+    @ParameterizedTest
+    @CsvSource({
+        "READ_AND_PUT, 200",
+        "READ_AND_PUT, 1000",
+        "PUT, 300",
+        "PUT ADD CHECK, 300",
+        "READ_AND_PUT PUT ADD CHECK, 200",
+        "READ_AND_PUT PUT ADD CHECK, 600"
+    })
+    void anyOverloadIsServedAtFiveTimesTheRateOfOneKeyAndTheRestIsRefused(String uses, int perSecond) {
+        List<Use> drawn = Stream.of(uses.split(" ")).map(Use::valueOf).toList();
+        for (double at = 0; at < 30; at += leaders.random.nextExponential() / perSecond) {
+            Use use = drawn.get(leaders.random.nextInt(drawn.size()));
+            leaders.after(at * 1000, () -> book(use, true));
+        }
+        leaders.pass(30_000 + HotKeyCaller.DEADLINE_MILLIS);
+
+        assertThat(calls).extracting(call -> call.end).containsOnly(End.COMMITTED, End.SATURATED);
+        assertThat(calls.stream()
+                        .filter(call -> call.end == End.COMMITTED)
+                        .filter(call -> call.endedMillis >= 10_000 && call.endedMillis < 30_000)
+                        .count())
+                .isGreaterThan(5 * 22 * 20);
     }
 
     private double shareCommitted(Use use, boolean inAnyOrder, int perSecond) {

@@ -13,7 +13,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class CallState {
     private static final int MOST_BYTES = 4 << 10;
     private static final int MOST_FAILED_CHECKS = 64;
+    private static final int MOST_TURN_CHARS = 512;
     private static final int MOST_COUNT = 1_000_000_000;
 
     private static final int NUMBER = 1;
@@ -34,11 +37,18 @@ final class CallState {
     private static final int FAILED_CHECK = 5;
     private static final int LOCKED = 6;
     private static final int DECLINING = 15;
+    private static final int VISITS = 7;
+    private static final int LEASE = 8;
+    private static final int QUEUES = 9;
+    private static final int RUN_BEGAN = 10;
+    private static final int TURN_IN = 11;
+    private static final int LINE = 12;
+    private static final int STRAYS = 13;
 
     /// Of the attempt that a run is submitted as.
     int number = 1;
 
-    /// The latest attempt that a request of this call may have sent a decline as, or 0.
+    /// The latest attempt that a request of this call may have sent a decline or an unheard submit as, or 0.
     int declining;
 
     /// When the call began, or 0 if no node has dated it yet.
@@ -53,6 +63,27 @@ final class CallState {
     /// What kept its latest attempt from a key, in case time runs out.
     @Nullable
     LockedKey locked;
+
+    /// How often it has been to the waiting room.
+    int visits;
+
+    /// How long the pass from its last visit lasts, or 0 if the run has none.
+    int leaseMillis;
+
+    /// Whether the call queues at its keys, because the room was of no help.
+    boolean queuesAtKeys;
+
+    /// How often a run with a pass was turned away from a key that the pass did not cover.
+    int strays;
+
+    /// How long after the call the run began.
+    int runBeganMillis;
+
+    /// The collections in which turns were taken for the run. Those that do not fit run out by themselves.
+    final Set<String> turnsIn = new LinkedHashSet<>();
+
+    /// Only in the reads that take those turns.
+    TurnPolicy.Line line = TurnPolicy.Line.UNKNOWN;
 
     /// Digests, oldest first. One that is forgotten costs another run.
     private final List<Long> failedChecks = new ArrayList<>();
@@ -91,6 +122,13 @@ final class CallState {
                 case TORN_RUNS << 3 -> tornRuns = count(in);
                 case FAILED_CHECK << 3 | WIRETYPE_FIXED64 -> failsFirstTime(in.readFixed64());
                 case LOCKED << 3 | WIRETYPE_LENGTH_DELIMITED -> locked = LockedKey.parseFrom(in.readBytes());
+                case VISITS << 3 -> visits = count(in);
+                case LEASE << 3 -> leaseMillis = Math.min(count(in), RoomVisit.LONGEST_LEASE_MILLIS);
+                case QUEUES << 3 -> queuesAtKeys = in.readBool();
+                case RUN_BEGAN << 3 -> runBeganMillis = count(in);
+                case TURN_IN << 3 | WIRETYPE_LENGTH_DELIMITED -> noteTurnIn(in.readString());
+                case LINE << 3 -> line = in.readBool() ? TurnPolicy.Line.SOME : TurnPolicy.Line.NONE;
+                case STRAYS << 3 -> strays = count(in);
                 default -> in.skipField(tag);
             }
         }
@@ -126,11 +164,42 @@ final class CallState {
             if (locked != null) {
                 out.writeMessage(LOCKED, locked);
             }
+            writeVisit(out);
             out.flush();
         } catch (IOException impossible) {
             throw new UncheckedIOException(impossible);
         }
         return bytes.toByteString().concat(checksum(name, bytes.toByteString()));
+    }
+
+    private void writeVisit(CodedOutputStream out) throws IOException {
+        out.writeUInt32(VISITS, visits);
+        out.writeUInt32(LEASE, leaseMillis);
+        out.writeBool(QUEUES, queuesAtKeys);
+        out.writeUInt32(RUN_BEGAN, runBeganMillis);
+        out.writeUInt32(STRAYS, strays);
+        for (String collection : turnsIn) {
+            out.writeString(TURN_IN, collection);
+        }
+        if (line != TurnPolicy.Line.UNKNOWN) {
+            out.writeBool(LINE, line == TurnPolicy.Line.SOME);
+        }
+    }
+
+    void noteTurnIn(String collection) {
+        if (collection.length() + turnsIn.stream().mapToInt(String::length).sum() <= MOST_TURN_CHARS) {
+            turnsIn.add(collection);
+        }
+    }
+
+    /// The next run has no pass.
+    void leaveRoom() {
+        leaseMillis = 0;
+        turnsIn.clear();
+    }
+
+    void runBeginsAt(long millis) {
+        runBeganMillis = Math.clamp(millis, 0, MOST_COUNT);
     }
 
     private static ByteString checksum(String name, ByteString fields) {

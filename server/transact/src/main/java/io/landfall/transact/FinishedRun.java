@@ -12,8 +12,9 @@ import io.landfall.api.Finish;
 import io.landfall.api.Outcome;
 import io.landfall.api.PartOutcome;
 import io.landfall.api.Reason;
-import io.landfall.api.SaturatedKey;
+import io.landfall.api.Run;
 import io.landfall.api.Transaction;
+import io.landfall.transact.Room.Progress;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -29,6 +30,8 @@ public final class FinishedRun {
     private static final Set<Reason> FAILED_ADDS =
             EnumSet.of(Reason.OUT_OF_BOUNDS, Reason.NOT_AN_INTEGER, Reason.OVERFLOW);
 
+    private static final Set<Reason> LOST_TO_RIVALS = EnumSet.of(Reason.STALE, Reason.BUSY);
+
     /// What the function drafted is refused, perhaps only because its reads never held together.
     private static final Set<Status.Code> REFUSED_CONTENT =
             EnumSet.of(Status.Code.INVALID_ARGUMENT, Status.Code.NOT_FOUND, Status.Code.PERMISSION_DENIED);
@@ -40,6 +43,19 @@ public final class FinishedRun {
     private final Reruns reruns;
     private final ReadSet reads;
     private final ReadCheck check;
+    private final RoomVisit visit;
+    private final boolean wasTurnedAway;
+
+    /// For a cluster without a waiting room.
+    public FinishedRun(
+            Finish finish,
+            Cluster cluster,
+            Clocks clocks,
+            long startNanos,
+            long deadlineMillis,
+            Consumer<Answer> client) {
+        this(finish, cluster, Room.NONE, clocks, startNanos, deadlineMillis, client);
+    }
 
     /// Throws a [BadRun]. Otherwise call [#start] or [#onSubmitted], once.
     ///
@@ -48,18 +64,27 @@ public final class FinishedRun {
     public FinishedRun(
             Finish finish,
             Cluster cluster,
+            Room room,
             Clocks clocks,
             long startNanos,
             long deadlineMillis,
             Consumer<Answer> client) {
         this.finish = finish;
         state = checkedState(finish);
-        steps = new Steps(cluster, clocks, startNanos, deadlineMillis, client);
+        wasTurnedAway = wasTurnedAway(finish, state);
+        steps = new Steps(cluster, clocks, startNanos, deadlineMillis, answer -> answer(answer, client));
         state.sinceMicros = state.sinceMicros(finish.getRun(), clocks.nowMicros() - steps.spentNanos() / 1_000);
         walk = new NameWalk(steps, state, finish);
-        reruns = new Reruns(steps, state, finish);
         reads = new ReadSet(finish);
+        reads.readIn.addAll(state.turnsIn);
+        visit = new RoomVisit(room, steps, state, reads, finish);
+        reruns = new Reruns(steps, state, walk, visit, finish);
         check = new ReadCheck(steps, state, walk, reruns, reads, finish);
+    }
+
+    private void answer(Answer answer, Consumer<Answer> client) {
+        visit.tell(answer.getOutcome().getOutcome() == Outcome.Kind.COMMITTED ? Progress.COMMITTED : Progress.LEFT);
+        client.accept(answer);
     }
 
     /// The fields that complete the run's transaction, if its first step is to submit that. A node may then make
@@ -68,7 +93,17 @@ public final class FinishedRun {
     /// @param finish its transaction may be left out
     public static @Nullable Transaction headerOf(Finish finish, long nowMicros) {
         CallState state = checkedState(finish);
-        return submitsFirst(finish) ? header(finish, state, state.sinceMicros(finish.getRun(), nowMicros)) : null;
+        return submitsFirst(finish) && state.leaseMillis == 0 && !wasTurnedAway(finish, state)
+                ? header(finish, state, state.sinceMicros(finish.getRun(), nowMicros))
+                : null;
+    }
+
+    /// Such a run would most likely lose, so it only shows which keys to wait for. This goes by the finish alone,
+    /// so that no copy of it is submitted while another is refused in the room.
+    private static boolean wasTurnedAway(Finish finish, CallState state) {
+        return finish.getContended()
+                && finish.getRun().getTurns() != Run.Turns.NEVER
+                && !new TurnPolicy(finish.getRun(), state).waits();
     }
 
     /// A repair's plan must not be judged by the loss of an earlier one, so it begins by looking for a free ID.
@@ -115,7 +150,16 @@ public final class FinishedRun {
     public void start(boolean begun) {
         switch (finish.getEnding()) {
             case RETURNED -> {
-                if (submitsFirst(finish)) {
+                if (submitsFirst(finish) && (wasTurnedAway || (!walk.isRepair() && visit.wouldJumpALine()))) {
+                    if (!wasTurnedAway) {
+                        // A node that has not heard of that line may submit another copy, which is as bad as a decline.
+                        walk.mayDecline();
+                    }
+                    check.releaseTurns();
+                    reruns.afterTurnedAway();
+                } else if (submitsFirst(finish)) {
+                    check.releaseTurnsOutside(finish.getTransaction());
+                    visit.tell(Progress.SUBMITTED);
                     var whole = finish.getTransaction().toBuilder().mergeFrom(header(finish, state, state.sinceMicros));
                     steps.askWithin(
                             Long.MAX_VALUE,
@@ -146,7 +190,7 @@ public final class FinishedRun {
                 walk.runOutOfTime(
                         why.isEmpty() ? "Rivals or faults kept it from committing before the deadline." : why);
             }
-            case MISREAD -> reruns.onConfirmedReads();
+            case MISREAD -> check.runOnConfirmedReads();
             case ABANDONED, UNRECOGNIZED -> {
                 check.releaseTurns();
                 steps.answer(to -> to.setRethrow(true));
@@ -218,19 +262,11 @@ public final class FinishedRun {
     private void retryUnlessSaturated(Outcome loss) {
         Optional<PartOutcome> saturated =
                 loss.getPartsList().stream().filter(PartOutcome::getSaturated).findFirst();
-        long ageMillis = Long.divideUnsigned(finish.getRun().getElapsedMicros(), 1_000) + steps.spentMillis();
-        if (saturated.isEmpty() || ageMillis < TurnPolicy.patienceOfCallMillis(finish.getRun())) {
-            reruns.afterLoss();
-            return;
+        if (saturated.isEmpty() || reruns.ageMillis() < TurnPolicy.patienceOfCallMillis(finish.getRun())) {
+            reruns.afterLoss(LOST_TO_RIVALS.contains(loss.getReason()));
+        } else {
+            reruns.refuse(saturated.get().getCollection(), saturated.get().getKey(), 0);
         }
-        PartOutcome part = saturated.get();
-        String why = "key '" + part.getKey() + "' of '" + part.getCollection()
-                + "' is saturated: more transactions write it than it can serve in time";
-        walk.failUnlessDecided(Steps.failure(Status.Code.RESOURCE_EXHAUSTED, why).toBuilder()
-                .setSaturatedKey(SaturatedKey.newBuilder()
-                        .setCollection(part.getCollection())
-                        .setKey(part.getKey()))
-                .build());
     }
 
     /// The part, if a new attempt would only insert the same existing key. A function that read anything gets a
@@ -272,7 +308,7 @@ public final class FinishedRun {
 
     /// A check that no run can pass is no read, and an error decides nothing, so the error need not wait for it.
     private void failIfReadsHeld(Failure failure) {
-        check.ifReadsHeld(() -> walk.failUnlessDecided(failure), hopeless -> {
+        check.ifReadsHeld(givingUp(() -> walk.failUnlessDecided(failure)), hopeless -> {
             reads.leaveOut(hopeless);
             failIfReadsHeld(failure);
         });
@@ -282,12 +318,19 @@ public final class FinishedRun {
     private void declineIfReadsHeld(Declined given, List<PartOutcome> refused) {
         Declined why = completed(given);
         walk.mayDecline();
-        check.ifReadsHeld(() -> walk.decline(why, refused, reruns::atOnce), hopeless -> {
+        check.ifReadsHeld(givingUp(() -> walk.decline(why, refused, reruns::atOnce)), hopeless -> {
             check.releaseTurns();
             walk.loseAsStale("The name was not declined (" + why.getNote() + "), because the function keeps expecting "
                     + (hopeless.key().isEmpty() ? "" : hopeless.key() + " in ") + hopeless.collection()
                     + " at revision " + hopeless.revision() + ", which it is not at. Read it again.");
         });
+    }
+
+    private Runnable givingUp(Runnable verdict) {
+        return () -> {
+            visit.tell(Progress.GAVE_UP);
+            verdict.run();
+        };
     }
 
     private Declined completed(Declined why) {

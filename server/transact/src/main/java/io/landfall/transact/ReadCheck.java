@@ -12,6 +12,7 @@ import io.landfall.api.Transaction;
 import io.landfall.api.Turn;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 
 /// Confirms the reads of a function that gave up or threw, and ends its turns.
 ///
@@ -54,7 +55,7 @@ final class ReadCheck {
     /// later one
     void ifReadsHeld(Runnable verdict, Consumer<Dependency> onHopeless) {
         if (reads.hasProvisionalValue()) {
-            reruns.onConfirmedReads();
+            runOnConfirmedReads();
         } else if (reads.isMoreThanOneRead()) {
             checkTogether(Texts.isTimed(run.getName()), verdict, onHopeless);
         } else if (wasTentative && reads.dependsOnAnything()) {
@@ -64,7 +65,7 @@ final class ReadCheck {
                 if (revision == only.revision()) {
                     onReadsHeld(verdict);
                 } else {
-                    reruns.onConfirmedReads();
+                    runOnConfirmedReads();
                 }
             });
         } else {
@@ -97,7 +98,7 @@ final class ReadCheck {
                 reruns.atOnce();
             } else {
                 reads.unreadExpectedBehind(outcome)
-                        .ifPresentOrElse(missed -> onMissed(missed, onHopeless), reruns::onConfirmedReads);
+                        .ifPresentOrElse(missed -> onMissed(missed, onHopeless), this::runOnConfirmedReads);
             }
         });
     }
@@ -110,7 +111,7 @@ final class ReadCheck {
             isNews |= state.failsFirstTime(miss);
         }
         if (isNews) {
-            reruns.onConfirmedReads();
+            runOnConfirmedReads();
         } else {
             releaseTurns();
             verdict.run();
@@ -120,7 +121,7 @@ final class ReadCheck {
     private void onMissed(Dependency check, Consumer<Dependency> onHopeless) {
         LongConsumer judge = actualRevision -> {
             if ((check.isAbsence() && actualRevision == 0) || state.failsFirstTime(check.missedAt(actualRevision))) {
-                reruns.onConfirmedReads();
+                runOnConfirmedReads();
             } else {
                 onHopeless.accept(check);
             }
@@ -137,7 +138,7 @@ final class ReadCheck {
         var read = ReadRequest.newBuilder().setCollection(collection).addKeys(key);
         steps.askWithin(TurnPolicy.leftMillis(run), begun().setRead(read), found -> {
             if (found.hasFailure()) {
-                onFailed(found, reruns::onConfirmedReads);
+                onFailed(found, this::runOnConfirmedReads);
             } else {
                 next.accept(found.getRead().getEntries(0).getRevision());
             }
@@ -158,18 +159,33 @@ final class ReadCheck {
         }
     }
 
+    /// A call that goes to the waiting room must hold nothing there. Any other keeps its turns for its next run.
+    void runOnConfirmedReads() {
+        reruns.onConfirmedReads(this::releaseTurns);
+    }
+
     /// For a run that sends no part which would end them.
     void releaseTurns() {
         if (mayHoldTurns) {
             mayHoldTurns = false;
-            Turn turn =
-                    Turn.newBuilder().setName(run.getName()).setRelease(true).build();
-            reads.readIn.stream()
-                    .limit(MOST_RELEASES)
-                    .forEach(collection -> steps.release(begun().setRead(ReadRequest.newBuilder()
-                            .setCollection(collection)
-                            .setTentative(true)
-                            .setTurn(turn))));
+            release(reads.readIn.stream());
         }
+    }
+
+    /// Turns were taken for the keys of the last run, which this one may not have used.
+    void releaseTurnsOutside(Transaction submitted) {
+        release(state.turnsIn.stream()
+                .filter(collection -> submitted.getPartsList().stream()
+                        .noneMatch(part -> part.getCollection().equals(collection))));
+    }
+
+    private void release(Stream<String> collections) {
+        Turn turn = Turn.newBuilder().setName(run.getName()).setRelease(true).build();
+        collections
+                .limit(MOST_RELEASES)
+                .forEach(collection -> steps.release(begun().setRead(ReadRequest.newBuilder()
+                        .setCollection(collection)
+                        .setTentative(true)
+                        .setTurn(turn))));
     }
 }

@@ -8,8 +8,10 @@ import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.Failure;
 import io.landfall.api.Outcome;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /// The calls that one request makes, and its one answer. Steps follow one another, though on any thread.
 ///
@@ -30,6 +32,9 @@ final class Steps {
     private final AtomicInteger open = new AtomicInteger(1);
 
     private volatile Answer.Builder answer = Answer.newBuilder();
+
+    /// What follows those releases, if the answer does not.
+    private volatile @Nullable Runnable afterReleases;
 
     Steps(Cluster cluster, Clocks clocks, long startNanos, long deadlineMillis, Consumer<Answer> client) {
         this.cluster = cluster;
@@ -68,6 +73,31 @@ final class Steps {
         askWithin(spentMillis() + RELEASE_MILLIS, call, _ -> close());
     }
 
+    /// Goes on once every release so far has been answered, so that none ends a turn that is taken later.
+    void afterReleases(Runnable next) {
+        afterReleases = next;
+        close();
+    }
+
+    /// Makes the calls side by side, and goes on with any answers, in the same order.
+    void askAll(List<Call.Builder> calls, Consumer<List<Answer>> next) {
+        Answer[] answers = new Answer[calls.size()];
+        AtomicInteger left = new AtomicInteger(calls.size() + 1);
+        Runnable ended = () -> {
+            if (left.decrementAndGet() == 0) {
+                next.accept(List.of(answers));
+            }
+        };
+        for (int i = 0; i < answers.length; i++) {
+            int place = i;
+            askWithin(deadlineMillis, calls.get(i), found -> {
+                answers[place] = found;
+                ended.run();
+            });
+        }
+        ended.run();
+    }
+
     long spentMillis() {
         return NANOSECONDS.toMillis(spentNanos());
     }
@@ -99,7 +129,14 @@ final class Steps {
     }
 
     private void close() {
-        if (open.decrementAndGet() == 0) {
+        if (open.decrementAndGet() > 0) {
+            return;
+        }
+        if (afterReleases instanceof Runnable next) {
+            afterReleases = null;
+            open.set(1);
+            next.run();
+        } else {
             client.accept(answer.build());
         }
     }

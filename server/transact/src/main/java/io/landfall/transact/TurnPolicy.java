@@ -8,6 +8,20 @@ import io.landfall.api.Turn;
 public final class TurnPolicy {
     private static final long DEFAULT_PATIENCE_MILLIS = 2_000;
 
+    /// So many may have a key or wait for it ahead of a run's first read. That holds nothing meanwhile, and such a
+    /// short wait costs less than running twice.
+    private static final int MOST_RIVALS_OF_FIRST_READ = 1;
+
+    /// A function whose keys differ from run to run must get through too.
+    private static final int MOST_STRAYS = 2;
+
+    /// Whether others wait in the room for the keys of a read.
+    public enum Line {
+        UNKNOWN,
+        NONE,
+        SOME
+    }
+
     private final Run run;
     private final CallState state;
 
@@ -47,12 +61,38 @@ public final class TurnPolicy {
 
     /// Mere checks share their keys, so they queue only after a loss, and together.
     public boolean takesTurn() {
-        boolean isRetry = state.number > 1 || state.tornRuns > 0;
+        boolean isRetry = state.number > 1 || state.tornRuns > 0 || state.visits > 0;
         return switch (run.getTurns()) {
             case ALWAYS -> isRetry || !run.getOnlyChecks();
             case ON_RETRY -> isRetry;
             case NEVER, UNRECOGNIZED -> false;
         };
+    }
+
+    /// Whether its turn is one that knows of no waiting room.
+    public boolean queuesAtKeys() {
+        return state.queuesAtKeys;
+    }
+
+    /// Whether it waits for its keys, however many want them.
+    public boolean waits() {
+        return state.queuesAtKeys
+                || state.line != Line.UNKNOWN
+                || (state.leaseMillis > 0 && state.strays >= MOST_STRAYS);
+    }
+
+    /// Unless it waits, it is turned away from a key that more have or wait for.
+    public int mostRivals() {
+        return run.getEarlierReads() == 0 && state.leaseMillis == 0 ? MOST_RIVALS_OF_FIRST_READ : 0;
+    }
+
+    /// 0 unless it has a pass.
+    public int leaseMillis() {
+        return state.leaseMillis;
+    }
+
+    public Line line() {
+        return state.line;
     }
 
     public long sinceMicros(long nowMicros) {
@@ -61,6 +101,14 @@ public final class TurnPolicy {
 
     public int patienceMillis() {
         return (int) Math.min(patienceOfCallMillis(run), leftMillis(run) / 2);
+    }
+
+    /// What a caller is told of a saturated key's line, wherever that is.
+    public static String adviceOnLine(boolean isWholeCollection, long millis) {
+        return "its line is " + millis + " ms long; "
+                + (isWholeCollection
+                        ? "check single keys instead of the whole collection"
+                        : "if it is a counter, change it with `add` instead of reading it first, or else spread it over several keys");
     }
 
     static long patienceOfCallMillis(Run run) {

@@ -9,4 +9,5 @@
 /// 3. Nothing is kept between requests, and every step is safe to repeat, at any node.
 /// 4. A loss that the ledger did not decide is reported only once that ID is shut out.
 /// 5. A decline stands for one attempt too. A call that may have sent one ends in an error only once that is shut out.
+/// 6. The [Room] decides only when a function runs, and whether its call is refused as saturated.
 package io.landfall.transact;

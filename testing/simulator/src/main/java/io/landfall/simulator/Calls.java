@@ -182,7 +182,7 @@ final class Calls {
                 }
             });
             byte[] encoded = call.toByteArray();
-            node.withTransact(recording)
+            node.withTransact(recording, node.roomFor(Requester.NODE, _ -> true))
                     .run(List.of(ClientCall.decode(encoded, 0, encoded.length)), answer -> answered(answer.message()));
         }
 

@@ -8,6 +8,7 @@ import io.landfall.api.Check;
 import io.landfall.api.Entry;
 import io.landfall.api.Finish;
 import io.landfall.api.Finish.Ending;
+import io.landfall.api.FreshRead;
 import io.landfall.api.Outcome;
 import io.landfall.api.Part;
 import io.landfall.api.ReadRequest;
@@ -19,7 +20,7 @@ import java.util.List;
 /// One call of `transact`, as a client makes it: it runs a function, and leaves every decision to the nodes.
 /// Copies of its finishes also arrive late, after it has gone on or ended.
 final class FunctionCall {
-    private static final int MOST_RUNS = 6;
+    private static final int MOST_RUNS = 8;
     private static final int MOST_SENDS = 6;
 
     /// What is the same in every delivery of a request.
@@ -39,6 +40,8 @@ final class FunctionCall {
     private final long runsNanos;
     private ByteString state = ByteString.EMPTY;
     private int runs;
+    private List<FreshRead> fresh = List.of();
+    private boolean contended;
     private boolean gaveUp;
 
     FunctionCall(World world, Calls calls, SimulatedWorkload workload, String name, Function function) {
@@ -77,6 +80,7 @@ final class FunctionCall {
         if (++runs > MOST_RUNS || world.nowNanos() - beganNanos >= runsNanos) {
             send(Finish.newBuilder().setEnding(Ending.OUT_OF_TIME));
         } else {
+            contended = false;
             read(new ArrayList<>());
         }
     }
@@ -89,12 +93,23 @@ final class FunctionCall {
             send(decide(seen));
             return;
         }
+        for (FreshRead given : fresh) {
+            for (Entry entry : given.getResponse().getEntriesList()) {
+                if (given.getCollection().equals(function.reads.get(seen.size()))
+                        && entry.getKey().equals(function.key)) {
+                    seen.add(entry);
+                    read(seen);
+                    return;
+                }
+            }
+        }
         var read = ReadRequest.newBuilder()
                 .setCollection(function.reads.get(seen.size()))
                 .addKeys(function.key)
                 .setRun(thisRun().setEarlierReads(seen.size()));
         calls.send(Call.newBuilder().setRead(read).setBegun(runs > 1 || !seen.isEmpty()), result -> {
             if (result.heard().hasRead()) {
+                contended |= result.heard().getRead().getContended();
                 seen.add(result.heard().getRead().getEntries(0));
                 read(seen);
             } else {
@@ -156,6 +171,8 @@ final class FunctionCall {
     }
 
     private void send(Finish.Builder finish) {
+        // A caller over HTTP need not say so, and a wrong word must cost only time.
+        finish.setContended(contended != world.chance(0.1));
         Finish whole = finish.setRun(thisRun()).setCallId(callId).build();
         if (world.chance(whole.getEnding() == Ending.GAVE_UP ? 0.5 : 0.1)) {
             // It stops waiting for its first copy, and goes by the next.
@@ -183,6 +200,7 @@ final class FunctionCall {
             Answer answer = result.heard();
             if (answer.hasAgain()) {
                 state = answer.getAgain().getState();
+                fresh = world.chance(0.7) ? answer.getAgain().getReadsList() : List.of();
                 world.after(1_000L * answer.getAgain().getPauseMicros(), this::run);
             } else if (result.answer() == null
                     || answer.getOutcome().getOutcome() == Outcome.Kind.PENDING

@@ -12,6 +12,7 @@ import io.landfall.server.CallRunner;
 import io.landfall.server.NodeService;
 import io.landfall.server.budget.Requester;
 import io.landfall.server.calls.ClientCall;
+import io.landfall.transact.Room;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -88,7 +89,7 @@ class LateGiveUpTest {
                 front.run(steps, answers);
             }
         };
-        node.withTransact(stalling).run(List.of(ClientCall.of(gaveUp)), _ -> {});
+        node.withTransact(stalling, Room.NONE).run(List.of(ClientCall.of(gaveUp)), _ -> {});
         assertThat(scene.world.runUntil(() -> !stalled.isEmpty(), Simulation.PATIENCE))
                 .isTrue();
         scene.call("submit { id: 'restock' %s }"
@@ -109,7 +110,7 @@ class LateGiveUpTest {
     private Answer answerTo(Call finish) {
         NodeService node = scene.cluster.host(0).nodeService();
         List<Answer> answers = new ArrayList<>();
-        node.withTransact(node.runnerFor(Requester.NODE))
+        node.withTransact(node.runnerFor(Requester.NODE), node.roomFor(Requester.NODE, _ -> true))
                 .run(List.of(ClientCall.of(finish)), answer -> answers.add(answer.message()));
         assertThat(scene.world.runUntil(() -> !answers.isEmpty(), Simulation.PATIENCE))
                 .isTrue();

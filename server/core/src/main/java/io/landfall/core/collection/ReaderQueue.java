@@ -32,6 +32,9 @@ final class ReaderQueue {
     /// Whether it has refused a newcomer since it was last empty. If not, it holds only a burst, which will drain.
     boolean hasOverflowed;
 
+    /// Whether the last reader that it served came with a pass.
+    boolean lastHadPass;
+
     private long meanTurnNanos = UNTIMED_TURN_NANOS;
 
     /// Readers served since the line was last empty, up to [#TURNS_AVERAGED].
@@ -93,6 +96,7 @@ final class ReaderQueue {
     /// Times the turn before this one.
     void serve(Turn turn, long nowNanos) {
         boolean isRetry = turn.equals(wentAhead);
+        lastHadPass = turn.hasPass();
         remove(turn);
         if (isRetry) {
             return;
@@ -111,6 +115,20 @@ final class ReaderQueue {
         }
         served = Math.min(served + 1, TURNS_AVERAGED);
         lastServedNanos = nowNanos;
+    }
+
+    /// Whether at least so many wait that cannot go to the waiting room.
+    boolean hasOutsiders(int least) {
+        return waiting.size() >= least
+                && waiting.stream()
+                                .filter(turn -> !turn.knowsOfRoom)
+                                .limit(least)
+                                .count()
+                        == least;
+    }
+
+    int size() {
+        return waiting.size();
     }
 
     boolean isEmpty() {

@@ -73,6 +73,11 @@ final class Turn extends LockWaiter {
     /// In a late attempt, how long its function took last time. Otherwise 0. See [EarlierTurns].
     long neededNanos;
 
+    /// How long its pass from the waiting room lets it keep its keys, whoever waits. 0 if it has none.
+    long leaseNanos;
+
+    boolean knowsOfRoom;
+
     /// When its reader wants to have been answered.
     long dueNanos;
 
@@ -141,6 +146,10 @@ final class Turn extends LockWaiter {
             isWanted |= !read.isCancelled;
         }
         return found && !isWanted;
+    }
+
+    boolean hasPass() {
+        return leaseNanos > 0;
     }
 
     /// Whether its function has already run twice in vain.

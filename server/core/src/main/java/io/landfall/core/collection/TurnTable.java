@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.landfall.core.message.ReplyAddress;
 import io.landfall.core.message.ToCollection;
+import io.landfall.core.message.ToCollection.TryTurn;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.model.Part;
 import io.landfall.core.runtime.GroupContext;
@@ -44,6 +45,11 @@ final class TurnTable {
 
     private static final int USUAL_TURNS_AGAINST_YOUNGER = 4;
 
+    /// The room lets a few passes follow each other, so their parts must wait that many times as long.
+    private static final int PATIENCE_WITH_A_PASS = 3;
+
+    private static final int OWN_LINE = 3;
+
     private final GroupContext context;
     private final RowCache<KeyLock> cache;
     private final KeyLock whole;
@@ -54,6 +60,8 @@ final class TurnTable {
     private final RunningMedian usualTurn;
 
     private final EarlierTurns earlier;
+    private final AwaitedKeys awaited;
+    private final LongLeases leases;
     private final long seed;
     private final HashChains<Turn> byName = new HashChains<>();
 
@@ -63,9 +71,50 @@ final class TurnTable {
         this.whole = whole;
         seed = SeededHash.seed(context);
         earlier = new EarlierTurns(context);
+        awaited = new AwaitedKeys(seed);
+        leases = new LongLeases(context);
         turnNanos = context.settings().turn().toNanos();
         patienceNanos = context.settings().patience().toNanos();
         usualTurn = new RunningMedian(turnNanos / USUAL_TURNS_AGAINST_YOUNGER);
+    }
+
+    /// Whether the reader is to wait in the room instead. A key that it already has, or waits for, never says so.
+    boolean turnsAway(TryTurn terms, KeyLock[] locks, long pass) {
+        ToCollection.TakeTurn request = terms.turn();
+        Set<KeyLock> own = null;
+        for (int i = request.whole() ? -1 : 0; i < locks.length && terms.mostRivals() != TryTurn.WAITS; i++) {
+            KeyLock lock = i < 0 ? whole : locks[i];
+            boolean isHeld =
+                    lock.turn instanceof Turn holder && holder.begun && !(request.shared() && holder.isShared(lock));
+            int rivals = (isHeld ? 1 : 0) + (lock.queue == null ? 0 : lock.queue.size());
+            if ((rivals > terms.mostRivals() || awaited.contains(lock.key)) && !hasOwnLine(lock, pass)) {
+                own = own == null ? slotsOf(request.name()) : own;
+                if (!own.contains(lock)) {
+                    context.conflict(Metric.TURNED_AWAY, lock.key);
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /// Whether several wait here that the room does not see. Its passes would then only wait behind them, each
+    /// holding its other keys, so all had better queue here.
+    private static boolean hasOwnLine(KeyLock lock, long pass) {
+        return lock.waitingWrites(pass) >= OWN_LINE || (lock.queue != null && lock.queue.hasOutsiders(OWN_LINE));
+    }
+
+    void noteTerms(Turn turn, TryTurn terms, KeyLock[] locks) {
+        turn.knowsOfRoom = true;
+        turn.leaseNanos = Math.max(turn.leaseNanos, MILLISECONDS.toNanos(terms.leaseMillis()));
+        for (int i = terms.turn().whole() ? -1 : 0; i < locks.length && terms.line() != TryTurn.Line.UNKNOWN; i++) {
+            Bytes key = i < 0 ? whole.key : locks[i].key;
+            if (terms.line() == TryTurn.Line.SOME) {
+                awaited.add(key, context.nanoTime() + turn.leaseNanos);
+            } else {
+                awaited.remove(key);
+            }
+        }
     }
 
     /// Why the read may not join the lines of these slots, or null if it may. A transaction that holds a key's turn, or
@@ -110,7 +159,7 @@ final class TurnTable {
     /// gone ahead of it, or its line has slowed down. Only a line that is long by its own pace refuses anybody.
     /// One that has merely stood still may drain at once, and one that holds only a burst drains by itself.
     boolean refuseIfLate(Turn turn) {
-        for (int i = 0; i < turn.inLineFor.size() && !turn.begun; i++) {
+        for (int i = 0; i < turn.inLineFor.size() && !turn.begun && !turn.hasPass(); i++) {
             KeyLock lock = turn.inLineFor.get(i);
             ReaderQueue queue = requireNonNull(lock.queue);
             long slowNanos = restOfSlowTurn(lock, turn);
@@ -148,8 +197,12 @@ final class TurnTable {
 
     /// Adds a read, whose slots are loaded, to its transaction's turn. Null if its client has no room for that.
     @Nullable
-    Turn join(ToCollection.TakeTurn request, long askedNanos, Turn.Read read) {
+    Turn join(ToCollection.TakeTurn request, boolean hasPass, long askedNanos, Turn.Read read) {
         Turn turn = find(request.name());
+        if (hasPass && turn != null && !turn.hasPass()) {
+            end(turn.name); // It is left from an earlier run, and has that run's age.
+            turn = null;
+        }
         for (KeyLock lock : read.locks) {
             read.chargedBytes += Part.KEY_BYTES + lock.key.array().length;
         }
@@ -157,7 +210,7 @@ final class TurnTable {
             return null;
         }
         if (turn == null) {
-            turn = newTurn(request, read.locks, read.from);
+            turn = newTurn(request, hasPass, read.locks, read.from);
             byName.add(turn, SeededHash.of(turn.name, seed));
         }
         turn.addLocks(read.locks);
@@ -178,9 +231,14 @@ final class TurnTable {
         return turn;
     }
 
-    private Turn newTurn(ToCollection.TakeTurn request, KeyLock[] locks, ReplyAddress from) {
+    private Turn newTurn(ToCollection.TakeTurn request, boolean hasPass, KeyLock[] locks, ReplyAddress from) {
         long sinceMicros = sinceMicros(request);
         long ageNanos = MILLISECONDS.toNanos(context.wallMillis() - sinceMicros / 1000);
+        if (hasPass) {
+            // Its keys may be kept for long, so writers and other passes must become older than it in time.
+            sinceMicros =
+                    Math.max(sinceMicros, 1000 * context.wallMillis() - NANOSECONDS.toMicros(LONGEST_PASSED_NANOS));
+        }
         for (KeyLock lock : locks) {
             if (lock.queue != null) {
                 sinceMicros = lock.queue.behindAllThatCameBy(context.nanoTime() - LONGEST_PASSED_NANOS, sinceMicros);
@@ -305,7 +363,27 @@ final class TurnTable {
                 || (waiter instanceof Turn turn && turn.sharesTurnOf(lock))) {
             return false;
         }
-        return holder.begun ? nowNanos - holder.beganNanos < keptNanos(holder, waiter) : holder.isOlderThan(waiter);
+        if (holder.begun) {
+            return nowNanos - holder.beganNanos < keptNanos(holder, waiter);
+        }
+        boolean holderGoesFirst = goesFirst(holder);
+        return waiter instanceof Turn turn && holderGoesFirst != goesFirst(turn)
+                ? holderGoesFirst
+                : holder.isOlderThan(waiter);
+    }
+
+    /// A reader with a pass has waited already, and has other keys. So it goes ahead of those that queue here,
+    /// whatever age they claim, though not twice in a row.
+    boolean goesFirst(Turn turn) {
+        if (!turn.hasPass()) {
+            return false;
+        }
+        for (KeyLock lock : turn.locks) {
+            if (lock.queue != null && lock.queue.lastHadPass) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /// A reader that takes far longer than usual is most likely waiting in some other key's line. If it kept its keys
@@ -316,6 +394,9 @@ final class TurnTable {
     /// An older reader waits less, since the two may be waiting for each other. It does wait, or each retry would
     /// make the reader that it displaced retry too.
     private long keptNanos(Turn holder, LockWaiter waiter) {
+        if (holder.hasPass()) {
+            return holder.leaseNanos;
+        }
         if (waiter.isOlderThan(holder)) {
             return USUAL_TURNS_AGAINST_OLDER * usualTurn.nanos();
         }
@@ -341,7 +422,8 @@ final class TurnTable {
         leaveLines(turn, true);
         turn.waiting = false;
         long now = context.nanoTime();
-        long extraNanos = Math.max(0, earnedNanos(turn) - turnNanos);
+        turn.leaseNanos = leases.grant(turn.client, turn.leaseNanos);
+        long extraNanos = Math.max(0, Math.max(turn.leaseNanos, earnedNanos(turn)) - turnNanos);
         if (!turn.begun) {
             turn.begun = true;
             turn.firstBeganNanos = now;
@@ -359,6 +441,7 @@ final class TurnTable {
         if (turn != null) {
             if (turn.begun) {
                 earlier.ranOut(turn);
+                leases.wasted(turn);
             }
             release(turn);
         }
@@ -380,6 +463,7 @@ final class TurnTable {
         if (turn != null) {
             if (turn.begun) {
                 earlier.used(turn, part);
+                part.patienceNanos *= turn.hasPass() ? PATIENCE_WITH_A_PASS : 1;
                 usualTurn.record(context.nanoTime() - turn.beganNanos);
             }
             release(turn);
@@ -390,10 +474,12 @@ final class TurnTable {
 
     /// Ends the turns that have run out, and says whether any remain.
     boolean expire() {
-        if (byName.isEmpty()) {
-            return false;
-        }
         long now = context.nanoTime();
+        boolean hasAwaited = awaited.expire(now);
+        leases.expire();
+        if (byName.isEmpty()) {
+            return hasAwaited;
+        }
         List<Turn> expired = new ArrayList<>();
         for (Turn turn : byName) {
             if (now - (turn.waiting ? turn.lastChanceNanos + turnNanos : turn.expiresNanos) >= 0) {
@@ -405,7 +491,7 @@ final class TurnTable {
             context.mark(Metric.TURN_EXPIRED);
         }
         byName.shrink();
-        return !byName.isEmpty();
+        return hasAwaited || !byName.isEmpty();
     }
 
     private void release(Turn turn) {

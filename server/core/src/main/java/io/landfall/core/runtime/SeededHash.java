@@ -22,7 +22,7 @@ public final class SeededHash {
         return (int) wide(key, seed);
     }
 
-    static long wide(Bytes key, long seed) {
+    public static long wide(Bytes key, long seed) {
         byte[] bytes = key.array();
         long hash = fold(seed + GOLDEN) + bytes.length * GOLDEN;
         long last = 0;

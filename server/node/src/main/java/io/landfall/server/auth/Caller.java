@@ -69,6 +69,8 @@ public interface Caller {
     /// The node as this caller may use it. Each step of a `Transact` passes through [#run], as a call of its own.
     default CallRunner runnerAt(NodeService node, Requester requester) {
         CallRunner front = node.runnerFor(requester);
-        return node.withTransact((calls, answers) -> run(front, calls, answers));
+        return node.withTransact(
+                (calls, answers) -> run(front, calls, answers),
+                node.roomFor(requester, collection -> may(Grant.Level.WRITE, collection)));
     }
 }

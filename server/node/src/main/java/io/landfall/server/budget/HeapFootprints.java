@@ -31,6 +31,8 @@ public final class HeapFootprints {
                     case ToCollection.Pend pend -> pend.body().length;
                     case ToCollection.Read read -> ofKeys(read.keys(), Part.KEY_BYTES);
                     case ToCollection.TakeTurn turn -> ofKeys(turn.read().keys(), Part.KEY_BYTES);
+                    case ToCollection.TryTurn tried ->
+                        ofKeys(tried.turn().read().keys(), Part.KEY_BYTES);
                     case ToCollection.EndTurn turn -> ofKeys(turn.read().keys(), Part.KEY_BYTES);
                     case ToCollection.Scan scan -> ofKeys(List.of(scan.prefix(), scan.start(), scan.end()), 0);
                     case ToCollection.ScanLocally local -> of(local.scan());

@@ -10,6 +10,7 @@ import io.landfall.server.common.RequestLimits;
 import io.landfall.transact.BadRun;
 import io.landfall.transact.Clocks;
 import io.landfall.transact.FinishedRun;
+import io.landfall.transact.Room;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,10 +25,12 @@ import java.util.function.Consumer;
 /// it is.
 public final class TransactCalls {
     private final BiConsumer<List<ClientCall>, Consumer<ClientAnswer>> inner;
+    private final Room room;
     private final Clocks clocks;
 
     /// @param inner runs calls with the client's rights, answers each once, and never throws
-    public TransactCalls(BiConsumer<List<ClientCall>, Consumer<ClientAnswer>> inner, Clocks clocks) {
+    public TransactCalls(BiConsumer<List<ClientCall>, Consumer<ClientAnswer>> inner, Room room, Clocks clocks) {
+        this.room = room;
         this.inner = inner;
         this.clocks = clocks;
     }
@@ -47,8 +50,10 @@ public final class TransactCalls {
                 // Tags may repeat, and only they say which submit an answer is for.
                 if (call.usualFinish() instanceof GivenFinish usual
                         && FinishedRun.headerOf(usual.bare(), clocks.nowMicros()) instanceof Transaction header
+                        && call.submitting(usual.with(header)) instanceof ClientCall submit
+                        && !mayMeetALine(submit)
                         && byTag.putIfAbsent(call.tag(), call) == null) {
-                    submits.add(call.submitting(usual.with(header)));
+                    submits.add(submit);
                 } else {
                     UnknownFields.refuseAnywhereIn(call.message());
                     finished(call, startNanos, answers).start(call.isBegun());
@@ -64,6 +69,23 @@ public final class TransactCalls {
         }
         if (!others.isEmpty()) {
             inner.accept(others, answers);
+        }
+    }
+
+    /// It costs next to nothing unless the room has lines, since a submit is read only once.
+    private boolean mayMeetALine(ClientCall submit) {
+        if (!room.hasLines()) {
+            return false;
+        }
+        try {
+            for (GivenPart part : submit.transaction().parts) {
+                if (room.hasLineIn(part.collection()) && part.anyKey(key -> room.hasLineFor(part.collection(), key))) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (ApiException _) {
+            return false; // Its submit is refused for that.
         }
     }
 
@@ -87,6 +109,7 @@ public final class TransactCalls {
                 (step, answered) -> inner.accept(
                         List.of(ClientCall.of(step).asStepOf(traceHeader)),
                         answer -> answered.accept(answer.message())),
+                room,
                 clocks,
                 startNanos,
                 RequestLimits.deadlineMillis(call.deadlineMillis()),

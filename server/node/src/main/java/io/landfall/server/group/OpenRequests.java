@@ -81,7 +81,7 @@ final class OpenRequests {
         return message instanceof ToCollection.Pend
                 || (letter.from().inbox() < 0
                         && (message instanceof ToCollection
-                                || message instanceof ToLedger
+                                || (message instanceof ToLedger && !(message instanceof ToLedger.PassUsed))
                                 || message instanceof ToGroup));
     }
 

@@ -175,7 +175,7 @@ class EncodedCallsTest {
                 case SUBMIT -> MessageCodec.write(requests.submit(call, RequestChecks.CATALOG), out);
                 case READ ->
                     MessageCodec.write(
-                            requests.read(call.read(), call.deadlineMillis()),
+                            requests.read(call.read(), call.deadlineMillis(), false),
                             out.text(call.read().collection()));
                 default -> out.number(call.kind().getNumber());
             }

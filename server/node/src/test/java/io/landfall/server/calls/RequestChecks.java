@@ -42,7 +42,7 @@ public final class RequestChecks {
                 REQUESTS.submit(ClientCall.of(call), CATALOG).bodies().stream()
                         .map(Part::decode)
                         .toList();
-            case READ -> REQUESTS.read(ClientCall.of(call).read(), call.getDeadlineMillis());
+            case READ -> REQUESTS.read(ClientCall.of(call).read(), call.getDeadlineMillis(), false);
             case TRANSACT -> checkFinish(call.toByteArray());
             case SCAN -> RequestMapper.scan(call.getScan());
             case CHANGES -> RequestMapper.changes(call.getChanges());

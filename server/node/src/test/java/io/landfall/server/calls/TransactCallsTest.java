@@ -12,6 +12,7 @@ import io.landfall.api.Outcome;
 import io.landfall.api.Transaction;
 import io.landfall.server.common.ApiException;
 import io.landfall.transact.Clocks;
+import io.landfall.transact.Room;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -29,6 +30,7 @@ class TransactCallsTest implements Clocks {
         new TransactCalls(
                         (steps, _) -> isNewWork.addAll(
                                 steps.stream().map(ClientCall::isNewWork).toList()),
+                        Room.NONE,
                         this)
                 .run(decoded(finish(1, "a"), finish(2, "b").setBegun(true)), _ -> {});
         run(finish(1, "a"), finish(2, "b"));
@@ -90,7 +92,8 @@ class TransactCallsTest implements Clocks {
     }
 
     private void run(Call.Builder... calls) {
-        new TransactCalls(this::commitLater, this).run(decoded(calls), answer -> answers.add(answer.message()));
+        new TransactCalls(this::commitLater, Room.NONE, this)
+                .run(decoded(calls), answer -> answers.add(answer.message()));
     }
 
     private void commitLater(List<ClientCall> steps, Consumer<ClientAnswer> answered) {
