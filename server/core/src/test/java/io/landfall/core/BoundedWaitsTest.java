@@ -180,7 +180,7 @@ class BoundedWaitsTest {
         assertThat(rivals.partState(9)).isEqualTo(PartState.absent());
     }
 
-    /// Expected to fail: see "A `transact` function that takes over 10 s" in the known issues. The reads of a
+    /// Expected to fail: see "Readers that queue at their keys" in the known issues. The reads of a
     /// function that gives up are checked by a transaction of another name.
     @Test
     void theReadsOfASlowFunctionThatGivesUpAreConfirmedInItsThirdRun() {

@@ -152,7 +152,7 @@ class HotKeyOverloadTest {
         assertThat(reader.tookMillis).isLessThan(3 * millis + 1_500);
     }
 
-    /// Expected to fail: see "A `transact` function that takes over 10 s" in the known issues.
+    /// Expected to fail: see "Readers that queue at their keys" in the known issues.
     @Test
     void aFunctionThatIsSlowerThanTheLongestTurnGetsThroughBesideBlindWriters() {
         for (int writer = 0; writer < 5; writer++) {
@@ -174,7 +174,7 @@ class HotKeyOverloadTest {
         assertThat(Collections.max(readWaits)).isLessThan(2_100 + slowMillis);
     }
 
-    /// Expected to fail: see "A burst of readers" in the known issues.
+    /// Expected to fail: see "Readers that queue at their keys" in the known issues.
     @Test
     void noReaderOfABurstWaitsMuchOverTwoSeconds() {
         for (int i = 0; i < 100; i++) {
@@ -223,7 +223,7 @@ class HotKeyOverloadTest {
                         part.partState() instanceof PartState.Refused refused && refused.reason() == Reason.SATURATED);
     }
 
-    /// It retries as the clients do.
+    /// It retries as `transact` does when there is no waiting room.
     private final class Booking {
         private final Bytes name = Bytes.of("b" + bookings++);
         private final long beganMillis = leaders.millis();
