@@ -84,4 +84,5 @@ They can go, with `ReaderQueue`, `EarlierTurns` and late attempts, once version 
 
 - There is one room. A contended booking in a distant region or cell crosses to it and back, and nobody has measured how many visits a second it carries.
 - A contended function runs twice, and three times if it waits for over 1.5 s.
-- Ranges are not in the room.
+- Functions that cross with readers that queue and give their age do worse than when all queued: 2.6 a second, where those had 5.2.
+- Ranges are not in the room, nor a run's keys beyond the first 128.

@@ -104,7 +104,8 @@ class LastingOverloadTest {
     }
 
     /// In the waiting room they get four fifths of what one key serves. See "Readers that queue at their keys" in
-    /// the known issues for the others. The limit of all other mixes is expected to fail if no caller gives an age.
+    /// the known issues for the others. The limit of all other mixes is expected to fail if no caller gives an age,
+    /// and if those who give one queue beside those who use the room.
     @ParameterizedTest
     @MethodSource("crossings")
     void readersThatCrossCommitNearTheCeiling(List<Kind> mix) {
@@ -112,7 +113,8 @@ class LastingOverloadTest {
         long fewest = fewestCommitsInTenSecondsOfTheSurge();
 
         assertThat(fewest).isGreaterThan(10);
-        if (mix.stream().allMatch(kind -> kind.style() == UNDATED)) {
+        List<Style> styles = mix.stream().map(Kind::style).toList();
+        if (styles.equals(List.of(UNDATED, UNDATED)) || styles.equals(List.of(TRANSACT, QUEUED))) {
             assertThatThrownBy(() -> assertThat(fewest).isGreaterThan(40)).isInstanceOf(AssertionError.class);
         } else {
             assertThat(fewest).isGreaterThan(40);

@@ -1,4 +1,5 @@
 package io.landfall.core;
+import java.util.stream.Collectors;
 
 import static io.landfall.core.model.WantedKey.Use.ADD;
 import static io.landfall.core.model.WantedKey.Use.CHECK;
@@ -123,6 +124,18 @@ class WaitingRoomTest {
 
         tell(2, Progress.LEFT, 50);
         assertThat(passed()).contains(3);
+    }
+
+    /// It would not end if each key's chain were walked anew.
+    @Test
+    void passesToManyKeysCanFollowEachOther() {
+        String keys = IntStream.range(0, 2_000).mapToObj(Character::toString).collect(Collectors.joining());
+        for (int caller = 0; caller < 4; caller++) {
+            enter(caller, REWRITE, keys, 0);
+            tell(caller, Progress.SUBMITTED, 50);
+        }
+
+        assertThat(passed()).containsExactly(0, 1, 2, 3);
     }
 
     @Test

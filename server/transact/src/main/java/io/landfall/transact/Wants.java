@@ -14,7 +14,7 @@ import java.util.Map;
 /// The keys that a run has used, and so the next will most likely want.
 final class Wants {
     /// Any further keys are contended for at their collections. Those that were read come first.
-    private static final int MOST_KEYS = 1_000;
+    private static final int MOST_KEYS = 128;
 
     private record Place(String collection, String key) {}
 

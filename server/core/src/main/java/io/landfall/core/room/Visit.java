@@ -85,6 +85,10 @@ final class Visit {
     /// Its answer, once it has a pass.
     long sinceMicros;
 
+    /// Its chain is known to be shorter. Chains only shrink, and to walk all of one again would take the product of
+    /// its members' numbers of keys.
+    private int chainBound = Integer.MAX_VALUE;
+
     Visit(Caller caller, ToLedger.EnterRoom request, int client, long passesBefore) {
         this.caller = caller;
         this.request = request;
@@ -129,11 +133,15 @@ final class Visit {
 
     /// Whether it is at the end of a chain of fewer than so many passes, each of which waits for the one before.
     boolean followsFewerThan(int passes) {
+        if (passes >= chainBound) {
+            return true;
+        }
         for (Claim claim : claims) {
             if (claim.line.before(claim.batch) instanceof Line.Batch ahead && !ahead.followsFewerThan(passes - 1)) {
                 return false;
             }
         }
+        chainBound = passes;
         return true;
     }
 

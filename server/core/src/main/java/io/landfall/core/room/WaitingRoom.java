@@ -1,4 +1,6 @@
 package io.landfall.core.room;
+import java.util.TreeSet;
+import java.util.Set;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -258,7 +260,7 @@ public final class WaitingRoom {
 
     /// Its keys may be free now, and so may those of the passes that followed it.
     private void serveLinesOf(Visit visit, long nowNanos) {
-        List<Visit> next = new ArrayList<>();
+        Set<Visit> next = new TreeSet<>(BY_RANK);
         for (Claim claim : visit.claims) {
             addCandidates(claim.line, next);
             if (visit.phase == Phase.GONE && claim.batch != null && claim.line.latest() instanceof Line.Batch behind) {
@@ -269,13 +271,12 @@ public final class WaitingRoom {
                 }
             }
         }
-        next.sort(BY_RANK);
         for (Visit waiter : next) {
             var _ = waiter.phase == Phase.WAITING && tryToPass(waiter, nowNanos);
         }
     }
 
-    private static void addCandidates(Line line, List<Visit> next) {
+    private static void addCandidates(Line line, Set<Visit> next) {
         if (!(line.latest() instanceof Line.Batch batch && batch.running > 0 && batch.use == Use.REWRITE)) {
             next.addAll(line.waiting.subList(0, Math.min(line.waiting.size(), MOST_SEARCHED)));
         }
