@@ -1,5 +1,4 @@
 package io.landfall.core;
-import java.util.stream.Collectors;
 
 import static io.landfall.core.model.WantedKey.Use.ADD;
 import static io.landfall.core.model.WantedKey.Use.CHECK;
@@ -17,6 +16,7 @@ import io.landfall.core.model.WantedKey.Use;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

@@ -28,8 +28,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/// Functions on hot keys, through whole nodes that are 5 ms apart. One key serves about 45 a second. All times are
-/// simulated.
+/// Functions on hot keys, through whole nodes that are 5 ms apart. With spread leaders, one key serves about 45 a
+/// second. All times are simulated.
 class WaitingRoomSceneTest {
     private static final List<String> COLLECTIONS = List.of("a", "b", "c", "orders");
     private static final Step HOT = new Step("a", "hot", INCREMENT);
@@ -48,7 +48,7 @@ class WaitingRoomSceneTest {
     @ParameterizedTest
     @ValueSource(ints = {5, 10})
     void popularKeysServeFiveTimesWhatOneDoesAndOppositeOrdersFourFifths(int nodes) {
-        start(new Scene(Plans.idle(nodes, 3, COLLECTIONS)));
+        start(new Scene(Plans.idle(nodes, 3, COLLECTIONS).withConvoys(false)));
         double one = servedOf(80, () -> new Function(HOT));
 
         assertThat(servedOf(80, () -> shuffled(HOT, new Step("b", "hot", INCREMENT))))
@@ -67,7 +67,7 @@ class WaitingRoomSceneTest {
 
     @Test
     void inAConvoyThoseThatWereLetInAreFused() {
-        start(new Scene(Plans.idle(3, COLLECTIONS).withConvoys()));
+        start(new Scene(Plans.idle(3, COLLECTIONS).withConvoys(true)));
         scene.pass(30);
         long fusedBefore = scene.count("fused");
 
@@ -219,7 +219,7 @@ class WaitingRoomSceneTest {
     }
 
     private void start() {
-        start(new Scene(Plans.idle(3, COLLECTIONS)));
+        start(new Scene(Plans.idle(3, COLLECTIONS).withConvoys(false)));
     }
 
     private void start(Scene idle) {

@@ -1,6 +1,4 @@
 package io.landfall.core.room;
-import java.util.TreeSet;
-import java.util.Set;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -22,6 +20,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeSet;
 
 /// Gives a *pass* to the earliest waiter whose keys are all free. No collection can do that by itself, since it
 /// would keep a key idle for a waiter that is stuck at another.
