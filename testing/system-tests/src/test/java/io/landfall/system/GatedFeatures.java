@@ -25,6 +25,13 @@ final class GatedFeatures {
                 .toList();
     }
 
+    static Http.Reply ofVersion16(Http node, String collection) {
+        String name = unique("labelled");
+        return answered(() -> node.submit("""
+                {"id": "%s", "label": "gated", "parts": [{"collection": "%s", "deleteRanges": [{"prefix": "gated"}]}]}
+                """.formatted(name, collection)));
+    }
+
     private static Http.Reply answered(Supplier<Http.Reply> call) {
         return Await.present("a majority answers", () -> Optional.of(call.get()).filter(reply -> reply.code() != 503));
     }
