@@ -17,6 +17,17 @@ Most numbers here are from `Leaders`, the real collections, coordinator and room
 | The same, offered 1,500 | not run | 126 |
 | Each booking rewrites, checks, adds to or puts its three, offered 60 | 21.9, in 11.6 attempts | 59, in 1.1 |
 
+A tester's scripts ran on five real nodes with links delayed by 3 ms, on a very crowded machine. Each cell is one run, first with an early version and spread leaders, and then as built, with convoys allowed.
+
+| | Early | As built |
+| --- | --- | --- |
+| One key, commits a second | 46, 60 | 33, 45 |
+| Three of thirty keys, offered six times that | 6.1 times | 5.9 times |
+| Opposite orders | 1.00 of one key | 1.08 |
+| Three in four waits, before a pause of 2 s and ten seconds after | 40 and 38 ms | 72 and 67 ms |
+
+**The headline has not been timed with the room, and no drawn workload has been judged.** One was begun at 3,000 a second, and the crowded machine shed over a third of it from a cold start. Its busiest key was used 63 times a second.
+
 ## Where a hot key's time goes
 
 | For each booking of one key | Limit | Measured |
