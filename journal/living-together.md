@@ -62,6 +62,27 @@ Ten nodes with two loops each, as processes on a machine that others kept overlo
 
 Messages between coordinators and collections fell to 1.4 a booking.
 
+A second such run killed a gathering's leader with SIGKILL, and started it again 15 s later. Its deputy took all its groups and kept them, the fused share was about 89% before and after, and every answer was right.
+
+### On fifteen machines
+
+Five marketplaces of 300 collections with near names, on 8-core machines in three zones, with a steal of up to 4 cores. One run each, and every answer was right. The rows that are not gathered are from an earlier sitting.
+
+| | Offered/s | Committed/s | p50 | p99 | Packets a booking | Messages between nodes | CPU, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Not gathered | 15,000 | all | 50 | 143 | 13.9 | 44.0 | 1.29 |
+| Gathered, at `930fccdd` | 15,000 | all | **20** | **82** | 7.6 | 18.9 | 1.32 |
+| Not gathered | 150,000 | 92,000 | 1,080 | never | | | |
+| Gathered | 150,000 | **79,000** | 2,290 | never | | | |
+
+The five were gathered after 180 s. The moves did not show in the p99 of single seconds, which was 100 to 320 before and during them.
+
+**The aim of 30,000 a second for each marketplace is missed.** As the load rose, p99 passed 100 at about 9,000 a second for each, and the median passed 200 at about 16,000. Three leaders were then spread, and 13% of the bookings were fused.
+A lone convoy on five such machines carried 30,000 with a p99 of about 100. Here a leader also follows a second convoy and has the bookings that cross, and those hold hot keys for two rounds. Which of these matters was not measured.
+
+**The peak is lower than without gathering.** Five marketplaces on three cells give two cells 40% of the load each in place of 33%, which by arithmetic turns 92,000 into 77,000. A gathering that has to stay spread is dissolved only after three minutes, and this run was shorter.
+So the planner's limit of 39,000 a second is too hopeful for such hosts. The next steps would be to learn that limit from the leaders' loops, and to refuse a placement that makes one cell much busier than the mean.
+
 ## What failed
 
 **On fifteen real machines the first build gathered nothing in 200 s.** It counted a minute of weighings in the directory's memory. The hosts were busy, the directory's node was shunned again and again, and none of its terms lasted a minute of the load.
