@@ -14,6 +14,8 @@ public final class Arrivals {
     private double surgeSeconds;
     private double at;
     private boolean timedIds;
+    private double lastSeconds;
+    private long firstIdMillis;
 
     public Arrivals(double rate, long seed) {
         this(rate, 0, seed);
@@ -30,7 +32,8 @@ public final class Arrivals {
         at += random.nextExponential() / rate;
         double time = at < rampSeconds / 2 ? Math.sqrt(2 * at * rampSeconds) : at + rampSeconds / 2;
         double squeezed = Math.clamp(time - surgeFrom, 0, surgeFactor * surgeSeconds);
-        return time - squeezed + squeezed / surgeFactor;
+        lastSeconds = time - squeezed + squeezed / surgeFactor;
+        return lastSeconds;
     }
 
     /// Multiplies the rate for some seconds.
@@ -49,7 +52,11 @@ public final class Arrivals {
 
     String nextId() {
         if (timedIds) {
-            long time = (System.currentTimeMillis() << 16) | 0x7000 | random.nextInt(0x1000);
+            // Bookings are drawn ahead, at a low rate by so long that a short retention would refuse them all.
+            long now = System.currentTimeMillis();
+            firstIdMillis = firstIdMillis == 0 ? now : firstIdMillis;
+            long due = Math.max(now, firstIdMillis + (long) (1_000 * lastSeconds));
+            long time = (due << 16) | 0x7000 | random.nextInt(0x1000);
             return new UUID(time, Long.MIN_VALUE | (random.nextLong() >>> 2)).toString();
         }
         return HexFormat.of().toHexDigits(random.nextLong()) + HexFormat.of().toHexDigits(random.nextLong());
