@@ -87,3 +87,18 @@ It needs a second kind of entry, a report that tells the two apart, and a model.
 So the stop takes the groups of the last few blocks, and no longer all that wrote lately. Under load that is still most of them.
 
 So the default has this price, and P15, P32 and P142 name it as a known issue.
+
+## A tester's runs
+
+Each was made once with `testing/audit/under-load`, on cores that eight builds shared, at a load average of 100 to 200. So they say nothing of high rates or of times.
+
+| Run | Result |
+| --- | --- |
+| TLS, four loops, outcomes kept for 10 s, expiry and a following backup; the leader killed, one group stalled, and both; 136,278 bookings | Every promise of the audit was kept, and the benchmark had no wrong answer. The stream's reader was refused, probably for falling behind a retention of 10 s for changes, so no restore was checked |
+| The same with changes kept for 100 s; the leader stalled and killed, stalled and paused, and killed with its deputy | Every promise was kept, those of `transact` too, and the restored cluster was exactly its cut |
+
+In the second the benchmark committed almost nothing. It dated its IDs when it drew them, which at a low rate is long before they are due, and the ledger rightly refused them as expired. That is mended.
+Three restarted nodes took 87 to 113 s to catch up. One of them took 32 s just to start, so we blame the load, but did not show it.
+
+A backup in a bucket was begun at cluster version 15, went on across the upgrade beside `transact`, and was rotated. The earlier build's follower stopped with a clear error. Restores to a cut from before the upgrade and to the last one had the right keys, and no name ran again.
+Four kinds of idle follower stayed open across the first of those restores. Each was refused, and none skipped.

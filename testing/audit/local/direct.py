@@ -1,4 +1,4 @@
-"""Five nodes on this machine that talk directly, and their faults. Links and disks break through /v1/admin/faults."""
+"""Nodes on this machine that talk directly, and their faults. Links and disks break through /v1/admin/faults."""
 
 import contextlib
 import itertools
@@ -8,6 +8,7 @@ import random
 import secrets
 import shutil
 import signal
+import ssl
 import subprocess
 import time
 import urllib.request
@@ -15,7 +16,7 @@ from pathlib import Path
 
 from local.mishaps import mishaps_in
 
-NODES = range(5)
+NODES = range(int(os.environ.get("NODE_COUNT", "5")))
 BASE_PORT = int(os.environ.get("BASE_PORT", "17000"))
 RECOVERY_SECONDS = 120
 
@@ -34,6 +35,13 @@ class Nodes:
                 self.processes[node] = subprocess.Popen(
                     [random.choice(self.builds), "node", "--data", self.data(node), "--api", address(node),
                      "--machine", f"m{node}", "--test-faults", *self.options], stdout=log, stderr=log)
+
+    def secure(self) -> None:
+        """Every command and load takes its credentials from the environment."""
+        keys = self.folder / "keys"
+        subprocess.run([self.landfall, "certs", "--authority", keys, "127.0.0.1"], capture_output=True, check=True)
+        self.options += ["--security", keys / "nodes/127.0.0.1"]
+        os.environ.update(LANDFALL_CA=str(keys / "ca.crt"), LANDFALL_TOKEN_FILE=str(keys / "admin.token"))
 
     def data(self, node):
         return self.folder / f"data-{node}"
@@ -63,7 +71,12 @@ def address(node):
 
 def call(node, path, body=None):
     data = None if body is None else json.dumps(body).encode()
-    with urllib.request.urlopen(f"http://{address(node)}{path}", data, timeout=30) as answer:
+    request, tls = urllib.request.Request(f"http://{address(node)}{path}", data), None
+    if ca := os.environ.get("LANDFALL_CA"):
+        token = Path(os.environ["LANDFALL_TOKEN_FILE"]).read_text().strip()
+        request = urllib.request.Request(f"https://{address(node)}{path}", data, {"Authorization": f"Bearer {token}"})
+        tls = ssl.create_default_context(cafile=ca)
+    with urllib.request.urlopen(request, timeout=30, context=tls) as answer:
         return json.load(answer)
 
 
