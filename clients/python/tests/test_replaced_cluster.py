@@ -43,6 +43,8 @@ class ReplacedClusterTest(unittest.TestCase):
         self.assertEqual((saved, anew), ("c:3@old.1", "c:3@new.2"))
         self.assertEqual([change.cursor for change in self.landfall.changes("c", anew)], ["c:4@new.2", "c:5@new.2"])
         self.assert_refused(next, self.landfall.follow_changes("c", saved))
+        self.assertEqual(len(list(self.landfall.changes("c"))), 5)
+        self.assert_refused(next, self.landfall.follow_changes("c", saved))
         self.assert_refused(next, begun)
         self.assertEqual(len(list(self.landfall.changes("c", 2, cluster_id="new#2"))), 3)
 

@@ -39,6 +39,8 @@ class ReplacedClusterTest {
         assertThat(List.of(saved, anew)).containsExactly("c:3@old.1", "c:3@new.2");
         assertThat(landfall.changes("c", anew)).map(Change::getCursor).containsExactly("c:4@new.2", "c:5@new.2");
         assertRefused(() -> landfall.followChanges("c", saved));
+        assertThat(landfall.changes("c", "")).hasSize(5);
+        assertRefused(() -> landfall.followChanges("c", saved));
         assertRefused(() -> open.forEachRemaining(change -> {}));
         assertThat(landfall.changes("c", 2, "new#2")).hasSize(3);
     }

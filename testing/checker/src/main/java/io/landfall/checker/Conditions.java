@@ -37,6 +37,11 @@ public record Conditions(
         return firstVersion < 14;
     }
 
+    /// A loss may expire before a collection in which one of its checks committed has heard of it.
+    public boolean lossesExpireUntold() {
+        return retention && firstVersion < 15;
+    }
+
     /// A late copy of a give-up can decline a name after its call has ended.
     public boolean declinesComeLate() {
         return firstVersion < 16;

@@ -62,11 +62,11 @@ public final class RivalFacts {
                         .anyMatch(rival -> mayHaveCommittedBetween(rival, fromNanos, victim.finalNanos()));
     }
 
-    /// A loss may expire before the collection can ask about it.
+    /// At an early version, a loss may expire before the collection can ask about it.
     private boolean mayCountAsLanded(Dossier rival) {
         return rival.outcome().getOutcome() != Outcome.Kind.LOST
                 || facts.conditions().lostRivalsOvertake()
-                || (facts.conditions().retention() && rival.isTimed());
+                || (facts.conditions().lossesExpireUntold() && rival.isTimed());
     }
 
     /// Two adds to a key conflict when there is no room for all that are staged, which no history shows.
