@@ -16,6 +16,9 @@ The test was wrong: its minute allows one node 1.9 MB of copies, and the padding
 With the first rates of rings and cancellations, and no padding, 41 of the 42 seeds that CI runs with side loads passed. In the other an erasure waited for a node that was sending 1.9 MB, which is 58 s,
 and then for logs to be trimmed. With a longer wait it too kept every promise.
 
+**The first weight, tried again.** With the padding and the first rates, one of the 42 seeds failed on an erasure. It passed once [an erasure ended soon after its copies](../convoys-by-default.md#the-late-erasure) and convoys were the default, but then another ran out of its minute.
+Both of the load's collections were still being copied there. So that weight still does not fit.
+
 **Open.** So the load is still lighter than it was written, and the margin of the seeds with the low rate is thin. A sound test would add to its minute the time that the rate needs for the copies that were made.
 That was not done, since it would lengthen the limit of every such seed, and would have hidden the fault above.
 
