@@ -9,7 +9,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from local.direct import NODES, RECOVERY_SECONDS, Faults, Nodes, address, call, cut
+from local.direct import NODES, RECOVERY_SECONDS, Faults, Nodes, address, call, cut, insist
 
 COUNTERS = ("fused", "unfused", "convoy", "convoy_late", "share_discarded", "convoy_inherited")
 FUSED_IN_HALF_A_SECOND = 25
@@ -149,6 +149,7 @@ class ConvoyFaults(Faults):
         self.nodes.lose_power(leader)
         shutil.rmtree(self.nodes.data(leader))
         self.nodes.start(leader)
+        insist(leader, "/v1/status")
         self.command("join", address(leader))
 
     def stall_and_kill_all(self) -> None:
