@@ -102,3 +102,5 @@ Three restarted nodes took 87 to 113 s to catch up. One of them took 32 s just t
 
 A backup in a bucket was begun at cluster version 15, went on across the upgrade beside `transact`, and was rotated. The earlier build's follower stopped with a clear error. Restores to a cut from before the upgrade and to the last one had the right keys, and no name ran again.
 Four kinds of idle follower stayed open across the first of those restores. Each was refused, and none skipped.
+
+On six nodes, the leader was drained twice while single groups were stalled. Both drains ended, but the script then failed by a mistake of its own, so neither record was judged.

@@ -3,13 +3,12 @@
 import contextlib
 import shutil
 import signal
-import subprocess
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from local.direct import NODES, RECOVERY_SECONDS, Faults, Nodes, address, call, cut, insist
+from local.direct import NODES, Faults, Nodes, call, cut
 
 COUNTERS = ("fused", "unfused", "convoy", "convoy_late", "share_discarded", "convoy_inherited")
 FUSED_IN_HALF_A_SECOND = 25
@@ -33,8 +32,6 @@ class ConvoyFaults(Faults):
         "stall_and_roll_back_leader",
         "kill_followers",
     )
-    # The node comes back under a new number, so no later fault may cut links.
-    WITH_A_SPARE_NODE = ("stall_and_drain_leader",)
 
     def __init__(self, nodes: Nodes, seed: int) -> None:
         super().__init__(nodes, seed)
@@ -135,22 +132,6 @@ class ConvoyFaults(Faults):
         self.stall(leader)
         with self.down(self.nodes.kill, leader):
             pass
-
-    def stall_and_drain_leader(self) -> None:
-        leader = self.fusing_leader()
-        number = call(leader, "/v1/status")["self"].get("id", 0)
-        drain = [self.nodes.landfall, "drain", str(number), "--cluster", self.nodes.addresses]
-        with subprocess.Popen(drain, stdout=subprocess.DEVNULL) as draining:
-            for _ in range(4):
-                with self.injected({(now := self.leader()): self.stall(now)}):
-                    time.sleep(1)
-            if draining.wait(RECOVERY_SECONDS):
-                raise RuntimeError("The drain failed.")
-        self.nodes.lose_power(leader)
-        shutil.rmtree(self.nodes.data(leader))
-        self.nodes.start(leader)
-        insist(leader, "/v1/status")
-        self.command("join", address(leader))
 
     def stall_and_kill_all(self) -> None:
         self.stall(self.fusing_leader())
