@@ -35,7 +35,7 @@ final class OpenApiSchemas {
             return ImmutableMap.of("type", "string", "pattern", "^-?[0-9]+(\\.[0-9]{1,9})?s$", "example", "5s");
         }
         if (message.equals(Timestamp.getDescriptor())) {
-            return scalar("string", "date-time");
+            return ImmutableMap.of("type", "string", "format", "date-time", "example", "2026-03-01T09:30:00Z");
         }
         return reference(message, () -> object(message));
     }
