@@ -94,8 +94,7 @@ Two followers of one cluster, one of them changed to ask 48 at once, took these 
 | 250 to 620 ms | 3.1 to 4.5 s | 0.8 to 1.6 s |
 | About 20 ms | 0.3 to 0.8 s | 0.1 to 0.3 s |
 
-The limit stays at 12, since nobody has measured what such bursts cost bookings, and a page may have a megabyte. Returning the anchor with the page would halve the calls instead.
-The quiet machine's peak has still not been placed in time. Its nodes were untrained, and its watch began before the keys were loaded, so the start is now the suspect.
+[A timeline](#the-peak-placed-in-time) later confirmed this, and found a second cause.
 
 **A failure of `RestoreModelTest` was the scene's.** A booking and its rival both had holds of 1 s under a stall of 4 s more, so the last unit went to whichever COMMIT was resent first. The rival led by about 35 ms.
 With the pauses varied by up to half a second, the booking won 64 of 120 times. With a hold of 10 s for the rival, it won none.
@@ -108,6 +107,25 @@ and one was paused while a second deleted its chain. The restored cluster had al
 A path with spaces, `%20`, `?`, `#` and `é` worked, and so did a bucket's root. Neither narrow token could read a key, write or administer over HTTP. Reading the cipher found nothing.
 
 Not tried: any store but SeaweedFS, TLS to the store, the systemd unit, an upgrade under a follower, erasure in a real bucket, a kill between the two writes of a takeover on real processes, and a backup of over 200 MB.
+
+## The peak, placed in time
+
+`lag.sh` puts the age, the follower's lines and the benchmark's on one timeline. With a timer around each stage of a cut, it showed two causes. These runs had twelve shared cores of a machine with a load of 50 to 75, and asked for 8,000 bookings a second, which overloaded it.
+
+1. **The first peak was the measurement's.** The watch began when the one-off backup ended, and the follower reports nothing until it has started and verified the chain. The age passed 8 s in both runs before any booking was sent. `measure.sh` now waits for the follower's first line.
+2. **Under load, three quarters of a cut went on the collections.** A collection's page now begins with its anchor, so it takes one call and not two, and 32 are asked at once and not 12. That is 10 round trips for 300 collections, where it was 50. The two changes were not timed apart.
+
+| One run each, while bookings ran | Before | After |
+| --- | --- | --- |
+| The feeds, s | 0.2 to 0.6 | 0.1 to 0.5 |
+| 300 collections, s | 1.1 to 3.0, median 2.2 | 0.2 to 1.8, median 0.6 |
+| The save, s | 0.1 to 0.8 | 0.1 to 0.8 |
+| The age at its highest, s | 8.2 | 5.7, which **still misses 5** on that machine |
+
+The store was never the cause. Neither change has been timed at 30,000 a second on a quiet machine, nor has what the larger bursts cost bookings.
+
+**A restore from a bucket misses 100 MB a second.** On the same busy machine, `speed.sh 100 500 200` restored 579 MB in 18.3 s, which is 32 MB/s, with 23 CPU-seconds in the command. `verify` alone took 6.4 s, and the loading about 8.5 s.
+The stages run one after the other, because a restore checks every byte before it touches the cluster. Loading from a folder only just reaches 100 on a quiet machine, so with a download before it that cannot be met without giving that rule up.
 
 ## The library
 

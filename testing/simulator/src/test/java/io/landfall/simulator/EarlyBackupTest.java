@@ -63,7 +63,8 @@ class EarlyBackupTest {
         old.returnTo(copies);
         pay("kept", 30);
         old.access.beforeStep = step -> {
-            if (step.getOneEntry()) {
+            // A collection's anchor, which here is its third change, comes at the head of a page.
+            if (step.getOneEntry() || (step.getGroup() == 3 && step.getLogAfter() == 2)) {
                 throw new BackupException.FellBehind();
             }
         };

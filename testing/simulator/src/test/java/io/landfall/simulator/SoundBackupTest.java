@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.google.protobuf.ByteString;
 import io.landfall.api.BackupRequest;
 import io.landfall.api.BackupResponse;
 import io.landfall.api.Reason;
@@ -122,7 +123,7 @@ class SoundBackupTest {
         pay(old, "pay", 3);
         SimulatedAccess leaky = old.newAccess();
         leaky.beforeStep = step -> leaky.afterStep =
-                step.getGroup() == 3 && !step.getOneEntry() ? SoundBackupTest::withoutFirstChange : page -> page;
+                step.getGroup() == 3 && !step.getOneEntry() ? SoundBackupTest::withoutSecondChange : page -> page;
 
         assertThatThrownBy(() -> backUpSavingEachPage(leaky, folder))
                 .hasMessageContaining("lacks revisions 2 to 2 of 'money'");
@@ -130,11 +131,17 @@ class SoundBackupTest {
         assertThat(restored.restore(folder, new Target.AtCut(whole))).hasSize(3);
     }
 
-    private static BackupResponse withoutFirstChange(BackupResponse page) {
+    /// The first is the anchor, which the backup has.
+    private static BackupResponse withoutSecondChange(BackupResponse page) {
+        if (page.hasCatalog()) {
+            return page;
+        }
         Decoder in = new Decoder(page.getRecords().toByteArray());
         var _ = CollectionRecords.readChange(in);
+        ByteString anchor = page.getRecords().substring(0, in.position());
+        var _ = CollectionRecords.readChange(in);
         return page.toBuilder()
-                .setRecords(page.getRecords().substring(in.position()))
+                .setRecords(anchor.concat(page.getRecords().substring(in.position())))
                 .build();
     }
 

@@ -34,6 +34,9 @@ final class ChainCopier implements Standby.Copier, AutoCloseable {
 
     private static final Duration POLL = Duration.ofMillis(200);
 
+    /// A cut takes a round trip for each so many collections that changed, and the backup's age peaks at two cuts.
+    private static final int COLLECTIONS_AT_ONCE = 32;
+
     private final ClusterAccess cluster;
     private final Manifest manifest;
     private final ChainWriter writer;
@@ -141,7 +144,7 @@ final class ChainCopier implements Standby.Copier, AutoCloseable {
         }
         cluster.forEach(
                 manifest.collections().filter(group -> group(group).named > group(group).position),
-                CopyPace.MOST_PAGES,
+                COLLECTIONS_AT_ONCE,
                 this::copyLog);
         return new CopiedCut(cut, !hasCatalog);
     }
@@ -273,15 +276,20 @@ final class ChainCopier implements Standby.Copier, AutoCloseable {
             }
         }
         for (long end = isShard ? Long.MAX_VALUE : group.named; group.position < end; ) {
-            BackupResponse page = cluster.step(request(number)
-                    .setLogAfter(group.position)
-                    .setNeeded(Math.clamp(end - group.position, 1, Integer.MAX_VALUE)));
+            int needed = Math.clamp(end - group.position, 1, Integer.MAX_VALUE - 1);
+            Optional<BackupResponse> checked = !isShard && group.anchor.position() == group.position
+                    ? history.changesAfter(number, group.anchor, needed)
+                    : Optional.empty();
+            BackupResponse page = checked.orElseGet(() ->
+                    cluster.step(request(number).setLogAfter(group.position).setNeeded(needed)));
             if (page.getEnd() < (isShard ? group.position : end)) {
                 throw HistoryCheck.otherHistory();
             }
             end = Math.min(end, page.getEnd());
             if (page.getReached() > group.position) {
-                history.require(number, group.anchor);
+                if (checked.isEmpty()) {
+                    history.require(number, group.anchor);
+                }
                 byte[] records = page.getRecords().toByteArray();
                 Anchor anchor =
                         Anchor.ofLastEntry(records, page.getReached(), isShard, manifest.catalog.getClusterVersion());
