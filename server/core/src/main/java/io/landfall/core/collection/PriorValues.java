@@ -1,7 +1,5 @@
 package io.landfall.core.collection;
 
-import static java.util.Objects.requireNonNull;
-
 import io.landfall.core.model.Change;
 import io.landfall.core.model.KeyState;
 import io.landfall.core.model.Value;
@@ -26,7 +24,7 @@ final class PriorValues {
 
     private static final int MOST_HELD_BYTES = 16;
 
-    /// Finds what a revision wrote to some keys. It finds nothing if that is pruned.
+    /// Finds what a revision wrote to some keys, and their timers. It finds nothing if that is pruned.
     interface History {
         List<Change.Write> writesAt(long revision, Set<Bytes> keys);
     }
@@ -35,6 +33,8 @@ final class PriorValues {
 
     /// By revision and key, the place of the write that wants it.
     private final Map<Long, Map<Bytes, Integer>> wanted = new TreeMap<>();
+
+    private boolean endsAnExpiry;
 
     /// @param writes the change's, to which this adds what was there before
     PriorValues(List<Change.Write> writes) {
@@ -102,12 +102,21 @@ final class PriorValues {
             }
             for (Change.Write found :
                     history.writesAt(revision.getKey(), revision.getValue().keySet())) {
-                left -= found.value().size();
-                if (left >= 0) {
-                    set(requireNonNull(revision.getValue().get(found.key())), found.value());
+                if (revision.getValue().get(found.key()) instanceof Integer index) {
+                    left -= found.value().size();
+                    if (left >= 0) {
+                        set(index, found.value());
+                    }
+                } else {
+                    endsAnExpiry |= found.timer() != null;
                 }
             }
         }
+    }
+
+    /// Whether any value that it has looked up had an expiry.
+    boolean endsAnExpiry() {
+        return endsAnExpiry;
     }
 
     private void set(int index, Value before) {

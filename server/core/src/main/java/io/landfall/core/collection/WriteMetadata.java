@@ -1,6 +1,7 @@
 package io.landfall.core.collection;
 
 import io.landfall.core.model.Value;
+import io.landfall.core.wire.ClusterVersion;
 import io.landfall.core.wire.Encoder;
 
 /// What a leader logs about each write of a commit, so that replicas can apply it without looking the key up: an add's
@@ -20,10 +21,18 @@ final class WriteMetadata {
     /// Formats up to 8 lack this flag.
     static final int HAS_PRIOR_VALUES = 2;
 
+    /// No key had an expiry, as far as the leader could see. Of a long value it has loaded only the head, so whoever
+    /// looks that value up must look for its expiry too.
+    static final int ENDS_NO_EXPIRY = 4;
+
     /// Leaving a shorter value out of the history would not be worth a lookup to each reader of it.
     private static final int LEAST_LEFT_OUT_BYTES = 48;
 
-    private final Encoder notes = new Encoder(24).number(HAS_PRIOR_VALUES);
+    private final Encoder notes = new Encoder(24);
+
+    WriteMetadata(int clusterVersion) {
+        notes.number(HAS_PRIOR_VALUES | (clusterVersion >= ClusterVersion.UNDO ? ENDS_NO_EXPIRY : 0));
+    }
 
     static boolean mayBeLeftOut(Value value) {
         return value.size() >= LEAST_LEFT_OUT_BYTES;
@@ -31,6 +40,7 @@ final class WriteMetadata {
 
     /// Call before the slot takes the value.
     void put(KeyLock lock, Value value) {
+        noteExpiryOf(lock);
         boolean isFirst = lock.state.revision() == 0 && mayBeLeftOut(value);
         if (lock.holdsOnlyCopy) {
             notes.number(lock.state.revision() + 1).buffer()[0] |= DISPLACES;
@@ -44,8 +54,15 @@ final class WriteMetadata {
     }
 
     /// An integer is never left out, and no add follows any other value. So an add displaces nothing.
-    void add(long sum) {
+    void add(KeyLock lock, long sum) {
+        noteExpiryOf(lock);
         notes.signed(sum);
+    }
+
+    private void noteExpiryOf(KeyLock lock) {
+        if (lock.state.expiry() != null || !lock.addsOnExpiry.isEmpty()) {
+            notes.buffer()[0] &= ~ENDS_NO_EXPIRY;
+        }
     }
 
     void write(Encoder decision) {

@@ -13,6 +13,10 @@ public record TransactionId(Bytes name, int attempt) {
     /// Added to a name, it gives the name of the repair of that name's partial.
     public static final String REPAIR = "~repair";
 
+    /// Added to a name, it gives the name of the transaction that reverses that one's writes. To the ledger, that is a
+    /// name like any other.
+    public static final String UNDO = "~undo";
+
     /// The highest number that the API takes.
     public static final int LAST_ATTEMPT = 999_999_999;
 
