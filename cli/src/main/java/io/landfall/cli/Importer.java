@@ -166,7 +166,7 @@ final class Importer {
         return targets.getLast();
     }
 
-    private static String namePrefix(String digest) {
+    static String namePrefix(String digest) {
         return "import-" + digest.substring(0, DIGEST_CHARS) + "-";
     }
 

@@ -40,7 +40,8 @@ class ArchitectureTest {
             entry("client", List.of("api")),
             entry("junit", List.of("api", "client")),
             entry("local", List.of("api", "client")),
-            entry("backup", List.of("api", "core")),
+            entry("undo", List.of("api")),
+            entry("backup", List.of("api", "core", "undo")),
             entry("bench", List.of("api", "client")),
             entry("ycsb", List.of("api", "client")),
             entry("checker", List.of("api")),
@@ -58,7 +59,8 @@ class ArchitectureTest {
                             "security",
                             "server",
                             "simulator",
-                            "torture")));
+                            "torture",
+                            "undo")));
 
     private static final JavaClasses LANDFALL = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())

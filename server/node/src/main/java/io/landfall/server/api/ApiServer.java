@@ -59,7 +59,8 @@ public final class ApiServer implements AutoCloseable {
                 .http2InitialConnectionWindowSize(WINDOW_BYTES)
                 .http2InitialStreamWindowSize(WINDOW_BYTES);
         KeyFolder keys = apiSettings.keys();
-        Authenticator authenticator = new Authenticator(keys == null ? null : keys.tokens(), backend);
+        Authenticator authenticator =
+                new Authenticator(keys == null ? null : keys.tokens(), backend, backend.auditTrail());
         UnaryMethods methods = new UnaryMethods(backend, authenticator);
         HealthStatusManager health = new HealthStatusManager();
         setHealth(health, false);

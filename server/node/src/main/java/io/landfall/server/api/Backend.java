@@ -5,6 +5,7 @@ import io.landfall.api.FormRequest;
 import io.landfall.api.NodeStatus;
 import io.landfall.replication.net.LinkPace;
 import io.landfall.server.NodeService;
+import io.landfall.server.auth.AuditTrail;
 import io.landfall.server.common.TokenStanding;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,10 @@ public interface Backend extends TokenStanding {
     @Override
     default long agreedMillis() {
         return System.currentTimeMillis();
+    }
+
+    default AuditTrail auditTrail() {
+        return AuditTrail.NONE;
     }
 
     void setFaults(Faults faults);

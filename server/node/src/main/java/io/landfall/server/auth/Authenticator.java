@@ -17,13 +17,15 @@ public final class Authenticator {
 
     private final @Nullable TokenVerifier verifier;
     private final TokenStanding standing;
+    private final AuditTrail trail;
     /// A signature takes about a millisecond to check. Only genuine tokens get in, so a stranger cannot fill this.
     /// Nor can the holder of one, since a token has at most two texts that pass.
     private final Cache<String, Caller> verified =
             CacheBuilder.newBuilder().maximumSize(MOST_REMEMBERED).build();
 
     /// @param verifier null to let anyone do anything
-    public Authenticator(@Nullable TokenVerifier verifier, TokenStanding standing) {
+    public Authenticator(@Nullable TokenVerifier verifier, TokenStanding standing, AuditTrail trail) {
+        this.trail = trail;
         this.verifier = verifier;
         this.standing = standing;
     }
@@ -39,7 +41,7 @@ public final class Authenticator {
             TokenVerifier.Signed signed = verifier.signed(secret)
                     .orElseThrow(
                             () -> unauthenticated("the token is not one of this cluster's: get one from its operator"));
-            caller = new Permissions(signed, standing);
+            caller = new Permissions(signed, standing, trail);
             verified.put(secret, caller);
         }
         caller.requireCurrent();

@@ -1,0 +1,187 @@
+package io.landfall.cli;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.util.Timestamps;
+import io.grpc.StatusRuntimeException;
+import io.landfall.api.AdminCall;
+import io.landfall.api.AuditRequest;
+import io.landfall.api.AuditResponse;
+import io.landfall.api.CollectionChange;
+import io.landfall.api.CollectionPatterns;
+import io.landfall.api.LandedTransaction;
+import io.landfall.api.NodeInfo;
+import io.landfall.api.Outcome;
+import io.landfall.api.Write;
+import io.landfall.client.Landfall;
+import io.landfall.local.Admins;
+import io.landfall.local.Health;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+
+@Command(
+        name = "audit",
+        description = {
+            "Lists the admin calls that the nodes have taken, and then which token wrote which keys.",
+            "It exits with 1 if it cannot list them all."
+        },
+        footer = "%nExample: landfall audit --since 2027-01-08T15:00:00Z --collection invoices")
+final class AuditCommand implements Callable<Integer> {
+    private static final int MOST_KEYS_SHOWN = 3;
+
+    enum Kind {
+        admin,
+        writes
+    }
+
+    @Mixin
+    LandedSince landed = new LandedSince();
+
+    @Option(
+            names = "--token",
+            paramLabel = "ID",
+            converter = NotEmpty.class,
+            description = "Only what the token with this ID did.")
+    String token = "";
+
+    @Option(names = "--only", split = ",", paramLabel = "admin|writes", description = "Lists only those.")
+    List<Kind> kinds = new ArrayList<>();
+
+    @Mixin
+    ConnectionOptions connection = new ConnectionOptions();
+
+    private boolean isComplete = true;
+
+    @Override
+    public Integer call() {
+        Instant since = landed.since;
+        if (since == null) {
+            throw misused("give --since, as in 2027-01-08T15:04:05Z");
+        }
+        // It is not repeated, since it may be the secret token itself.
+        if (!token.matches("|[0-9a-f]{16}")) {
+            throw misused("--token takes a token's ID of 16 digits, as `landfall token list` shows it");
+        }
+        if (wants(Kind.admin) && landed.label.isEmpty()) {
+            listAdminCalls(since);
+        }
+        if (wants(Kind.writes)) {
+            try (Landfall landfall = connection.open();
+                    var listing = new Listing<>(
+                            connection.json,
+                            List.of("TIME", "TOKEN", "ACTOR", "LABEL", "TRANSACTION", "COLLECTION", "KEYS"),
+                            AuditCommand::rowsOf)) {
+                landed.read(landfall, since)
+                        .filter(each ->
+                                token.isEmpty() || each.getOutcome().getBy().equals(token))
+                        .forEach(listing::add);
+            }
+        }
+        return isComplete ? 0 : 1;
+    }
+
+    private boolean wants(Kind kind) {
+        return kinds.isEmpty() || kinds.contains(kind);
+    }
+
+    private void listAdminCalls(Instant since) {
+        List<AdminCall> calls = new ArrayList<>();
+        try (Admins admins = new Admins()) {
+            for (NodeInfo node :
+                    Health.ask(admins, connection.cluster.addresses()).newest().getNodesList()) {
+                if (node.getRetired()) {
+                    System.err.println("Node " + node.getId() + " is retired. Its admin calls are only in its folder.");
+                } else {
+                    ask(admins, node, since)
+                            .forEach(call -> calls.add(
+                                    call.toBuilder().setNode(node.getId()).build()));
+                }
+            }
+        }
+        try (var listing = new Listing<AdminCall>(
+                connection.json, List.of("TIME", "TOKEN", "NODE", "ADMIN CALL", "RESULT"), AuditCommand::rowsOfCall)) {
+            calls.stream()
+                    .filter(call -> landed.covers(call.getTime())
+                            && (token.isEmpty() || call.getBy().equals(token))
+                            && CollectionPatterns.match(landed.collections, call.getCollection()))
+                    .sorted(Comparator.comparing(AdminCall::getTime, Timestamps.comparator()))
+                    .forEach(listing::add);
+        }
+    }
+
+    private List<AdminCall> ask(Admins admins, NodeInfo node, Instant since) {
+        try {
+            AuditResponse trail = admins.at(node.getApi())
+                    .withDeadlineAfter(connection.deadline.toMillis(), MILLISECONDS)
+                    .audit(AuditRequest.getDefaultInstance());
+            if (trail.getMissing() > 0) {
+                // A crash may have cut one short years ago, so this fails no audit.
+                System.err.println(
+                        "Admin calls that node " + node.getId() + " failed to record: " + trail.getMissing());
+            }
+            if (trail.getTrimmed()
+                    && trail.getCallsCount() > 0
+                    && Timestamps.toMillis(trail.getCalls(0).getTime()) > since.toEpochMilli()) {
+                lacks(
+                        node,
+                        "it keeps none from before "
+                                + Timestamps.toString(trail.getCalls(0).getTime()));
+            }
+            return trail.getCallsList();
+        } catch (StatusRuntimeException e) {
+            lacks(node, String.valueOf(e.getStatus().getDescription()));
+            return List.of();
+        }
+    }
+
+    private void lacks(NodeInfo node, String why) {
+        isComplete = false;
+        System.err.println("landfall: admin calls to node " + node.getId() + " may be missing: " + why);
+    }
+
+    private static List<List<String>> rowsOfCall(AdminCall call) {
+        return List.of(List.of(
+                Timestamps.toString(call.getTime()),
+                call.getBy(),
+                Integer.toString(call.getNode()),
+                call.getMethod() + "(" + call.getRequest() + call.getCollection() + ")",
+                call.getResult()));
+    }
+
+    private static List<List<String>> rowsOf(LandedTransaction landed) {
+        Outcome outcome = landed.getOutcome();
+        return landed.getChangesList().stream()
+                .map(change -> List.of(
+                        Timestamps.toString(outcome.getTime()),
+                        outcome.getBy(),
+                        outcome.getActor(),
+                        outcome.getLabel(),
+                        outcome.getId() + (outcome.getOutcome() == Outcome.Kind.PARTIAL ? " (partial)" : ""),
+                        change.getCollection(),
+                        keysOf(change)))
+                .toList();
+    }
+
+    private static String keysOf(CollectionChange change) {
+        int more = change.getWritesCount() - MOST_KEYS_SHOWN;
+        return change.getDropped()
+                ? "(collection dropped)"
+                : change.getWritesList().stream()
+                                .limit(MOST_KEYS_SHOWN)
+                                .map(Write::getKey)
+                                .collect(Collectors.joining(", "))
+                        + (more > 0 ? " and " + more + " more" : "");
+    }
+
+    private ParameterException misused(String why) {
+        return new ParameterException(connection.command.commandLine(), why);
+    }
+}

@@ -1,0 +1,57 @@
+package io.landfall.server.auth;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.api.AdminCall;
+import io.landfall.api.AuditResponse;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AuditTrailTest {
+    @Test
+    void itKeepsTheLatestCallsWithoutAGapAndSaysThatOlderOnesAreGone(@TempDir Path folder) {
+        AuditTrail trail = new AuditTrail(folder, 500);
+        trail.add(call("0"));
+        assertThat(trail.read().join().getTrimmed()).isFalse();
+        IntStream.range(1, 100).forEach(i -> trail.add(call("" + i)));
+
+        AuditResponse kept = trail.read().join();
+        assertThat(kept.getTrimmed()).isTrue();
+        assertThat(kept.getCallsCount()).isBetween(8, 30);
+        assertThat(kept.getCallsList().stream().map(each -> Integer.valueOf(each.getRequest())))
+                .isEqualTo(
+                        IntStream.range(100 - kept.getCallsCount(), 100).boxed().toList());
+    }
+
+    @Test
+    void aLineThatACrashCutShortIsCountedAndSpoilsNoOther(@TempDir Path folder) throws IOException {
+        AuditTrail before = new AuditTrail(folder);
+        before.add(call("a \"text\"\nof two lines"));
+        var _ = before.read().join();
+        Files.writeString(folder.resolve("audit.jsonl"), "\n{\"method\":\"Dr", APPEND);
+
+        AuditTrail after = new AuditTrail(folder);
+        after.add(call("next"));
+        AuditResponse kept = after.read().join();
+        assertThat(kept.getCallsList())
+                .extracting(AdminCall::getRequest)
+                .containsExactly("a \"text\"\nof two lines", "next");
+        assertThat(kept.getMissing()).isEqualTo(1);
+    }
+
+    @Test
+    void aCallThatCannotBeWrittenIsCounted(@TempDir Path folder) {
+        AuditTrail trail = new AuditTrail(folder.resolve("gone"));
+        trail.add(call("lost"));
+        assertThat(trail.read().join().getMissing()).isEqualTo(1);
+    }
+
+    private static AdminCall.Builder call(String request) {
+        return AdminCall.newBuilder().setMethod("Drain").setRequest(request);
+    }
+}

@@ -1,0 +1,25 @@
+package io.landfall.undo;
+
+import io.grpc.Status;
+import java.util.Set;
+
+/// Why one transaction cannot be undone. The message goes on from "refused: ".
+public final class Refusal extends RuntimeException {
+    /// The errors of a call that concern one transaction, and that sending it again would not cure.
+    public static final Set<Status.Code> CODES = Set.of(
+            Status.Code.NOT_FOUND,
+            Status.Code.OUT_OF_RANGE,
+            Status.Code.INVALID_ARGUMENT,
+            Status.Code.ALREADY_EXISTS,
+            Status.Code.PERMISSION_DENIED,
+            Status.Code.FAILED_PRECONDITION,
+            Status.Code.DATA_LOSS);
+
+    public Refusal(String why) {
+        super(why, null, false, false);
+    }
+
+    String why() {
+        return String.valueOf(getMessage());
+    }
+}
