@@ -37,6 +37,8 @@ A write and its undo cancel out, or a job that wrote one key twice could be undo
 
 An add's bounds are not stored. A floor of 0 is the usual one, and taking back a restocking that has been sold would oversell, so that is refused unless `--allow-negative` is given.
 
+A tester found by reading that a job whose undo had been undone was still called "already undone". Its writes then belong to `NAME~undo~undo`, so that is what is undone.
+
 ## A copy of one collection
 
 A restore loads rows through each group's log, which works only in a shut cluster. The copy is instead an import, whose batches are named by a digest of the content, so it resumes with no record of its own.

@@ -73,6 +73,11 @@ class UndoTest {
         assertThat(undo("job~undo")).containsExactly("job~undo: undone");
         assertThat(keys("a")).isEqualTo(Map.of("text", "wrong", "new", "y"));
         assertThat(scene.counter("b")).isEqualTo(970);
+
+        assertThat(undo("job", "job~undo~undo")).containsExactly("job~undo~undo: undone");
+        assertThat(undo("job")).containsExactly("job~undo~undo: undone earlier");
+        assertThat(keys("a")).isEqualTo(before);
+        assertThat(scene.counter("b")).isEqualTo(70);
     }
 
     @ParameterizedTest

@@ -63,7 +63,7 @@ public final class Undo {
         this.cluster = cluster;
         this.options = options;
         clusterId = cluster.clusterId();
-        ids.stream().map(Names::of).distinct().forEachOrdered(this::load);
+        ids.stream().map(Names::of).distinct().map(this::lastRedo).distinct().forEachOrdered(this::load);
         landings.sort(Comparator.comparing(Landing::time).reversed());
         later = new LaterWrites(cluster, clusterId, landings);
         Set<Replacement> unknown = new HashSet<>();
@@ -73,6 +73,21 @@ public final class Undo {
             }
         }));
         oldValues = unknown.isEmpty() ? Map.of() : options.oldValues.find(unknown);
+    }
+
+    /// If a name's undo has been undone, its writes stand again, and are now that transaction's.
+    private String lastRedo(String name) {
+        String redo = Names.undoOf(Names.undoOf(name));
+        try {
+            return cluster.lookUp(redo)
+                            .filter(known -> known.getFate().getState() == Fate.State.COMMITTED)
+                            .isPresent()
+                    ? lastRedo(redo)
+                    : name;
+        } catch (Refusal _) {
+            // No transaction can have that name. If none can have this one either, loading it says so.
+            return name;
+        }
     }
 
     private void load(String name) {
