@@ -166,6 +166,22 @@ class ConvoyTest {
         assertThat(count("share_discarded") + count("convoy_inherited")).isZero();
     }
 
+    /// A block whose collection is on a busy loop is slow to reach its shard, and the next must not pass it.
+    @Test
+    void blocksReachEveryLogInOrderThoughTheLoopsAreUnevenlyBusy() {
+        long before = fused();
+        leader().machine.chargeForMessages(Duration.ofNanos(50_000));
+        List<Supplier<Answer>> answers = new ArrayList<>();
+        for (int i = 0; i < 600; i++) {
+            scene.callThrough(scene.world.pick(scene.cluster.members()).id());
+            answers.add(scene.startSubmit(part(scene.world.pick(List.of("a", "b", "c")), put("key" + i, i, ""))));
+            scene.world.runFor(Duration.ofNanos(scene.world.random().nextInt(100_000)));
+        }
+
+        answers.forEach(ConvoyTest::assertCommitted);
+        assertThat(fused() - before).isEqualTo(600);
+    }
+
     @Test
     void itRunsWithOneNodeDownAndNotWithTwo() {
         List<Host> followers = scene.cluster.members().stream()

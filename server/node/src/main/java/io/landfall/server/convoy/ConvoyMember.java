@@ -159,6 +159,9 @@ public final class ConvoyMember {
     }
 
     void startShare(Block block) {
+        if (block.header().number() <= sharedBlock) {
+            throw new IllegalStateException("an end could not cut the log of group " + group + " at one place");
+        }
         sharedBlock = block.header().number();
         uncommitted.add(block);
         runner.startShare(block.header());
