@@ -37,6 +37,8 @@ class TrainedNodesTest {
         try {
             Path file = onlyLargeFileIn(cache);
             assertThat(nodes.members()).allMatch(node -> hasMapped(nodes, node, file));
+            assertThat(Files.readAllLines(file.resolveSibling("classes")))
+                    .contains("io.landfall.server.convoy.RunningConvoy", "io.landfall.server.convoy.Takeover");
             assertThat(ProcessHandle.allProcesses()
                             .map(process -> process.info().commandLine()))
                     .as("what the training left running")

@@ -36,6 +36,23 @@ public final class NodeCache {
                 .orElse(List.of());
     }
 
+    /// Has the node compile all that the training compiled, from its start. That costs some seconds of a core.
+    static List<String> eagerFlags() {
+        return file().filter(file -> file.toFile().length() > 0)
+                .map(file -> List.of(
+                        "-XX:+UnlockExperimentalVMOptions",
+                        "-XX:+AOTCompileEagerly",
+                        "-XX:+UnlockDiagnosticVMOptions",
+                        "-XX:+SkipTier2IfPossible",
+                        "-Dlandfall.trained-classes=" + classesBeside(file)))
+                .orElse(List.of());
+    }
+
+    /// The list of the classes that the training used.
+    static Path classesBeside(Path file) {
+        return file.resolveSibling("classes");
+    }
+
     /// Whether a start should wait for [#prepare].
     public static boolean isDue() {
         return !"off".equals(System.getenv("LANDFALL_TRAINING"))
