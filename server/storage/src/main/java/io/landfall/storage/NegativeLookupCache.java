@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /// Says that a key is absent without asking RocksDB, which would consult a filter for each of its sorted runs.
 ///
-/// A group whose new keys are often looked for, as only its leader does, gets one [KeyFilter] of all its keys. This is
-/// a cache with a budget: a group that has none is merely slower.
+/// A group whose new keys are often looked for, as only its leader does, gets one [KeyFilter] of all its keys. So does
+/// one that this node may soon lead. This is a cache with a budget: a group that has none is merely slower.
 ///
 /// A Bloom filter cannot forget, and each layer that it adds makes it slower and less exact. So once it has grown
 /// eightfold, or is overfull, another is filled from the rows to replace it. Its size thus follows the keys that exist,
@@ -51,10 +51,13 @@ final class NegativeLookupCache implements Runnable {
     final class Known {
         private final KeyPrefix prefix;
 
-        /// These two are only hints, so any thread may count them.
+        /// These three are only hints, so any thread may count them.
         private int misses;
 
         private boolean used = true;
+
+        /// Whether its writes stand for the lookups that its leader has made for them.
+        private boolean isExpected;
 
         /// The rest belong to the group's writing thread.
         private volatile @Nullable KeyFilter filter;
@@ -78,6 +81,11 @@ final class NegativeLookupCache implements Runnable {
             return keys != null && !keys.mayHold(key);
         }
 
+        void expect() {
+            used = true;
+            isExpected = true;
+        }
+
         void missed() {
             if (misses < WORTH_A_FILTER && ++misses == WORTH_A_FILTER) {
                 wanted.add(this);
@@ -93,6 +101,8 @@ final class NegativeLookupCache implements Runnable {
                     isFillWanted = true;
                     wanted.add(this);
                 }
+            } else if (isExpected) {
+                missed();
             }
             if (next != null) {
                 next.add(bytes, keyAt, keyBytes);

@@ -317,6 +317,21 @@ class RocksStoreTest {
         assertThat(store.keyFilterBytes()).isLessThanOrEqualTo(100_000);
     }
 
+    @Test
+    @Timeout(60)
+    void aGroupThatMaySoonBeLedGetsItsFilterFromWritesAlone() throws InterruptedException {
+        putKeys(1, 0, 5_000);
+        putKeys(2, 0, 5_000);
+        store.expectLookups(1);
+        putKeys(2, 5_000, NegativeLookupCache.WORTH_A_FILTER);
+        int written = putKeys(1, 5_000, NegativeLookupCache.WORTH_A_FILTER);
+        while (!store.rulesOut(1, bytes("never"))) {
+            Thread.sleep(1);
+        }
+        assertNoneAbsent(1, 0, written);
+        assertThat(store.rulesOut(2, bytes("never"))).isFalse();
+    }
+
     /// The budget is ample, so the writer need never pause for the filter to be of use.
     @Test
     void noKeyIsTakenForAbsentWhileAWriterRacesItsFilterAtFullSpeed() {
