@@ -10,6 +10,7 @@ import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /// Gathers the [Vitals] for this node's next report. Call on the first loop.
 final class VitalsMeter {
@@ -46,14 +47,18 @@ final class VitalsMeter {
         return !groups.unheard().equals(reportedUnheard);
     }
 
-    Vitals take() {
+    /// @param isBehind whether this node has yet to catch up in some group
+    Vitals take(int self, boolean isBehind) {
         Map<String, Long> latest = counts;
         reportedUnheard = groups.unheard();
         Vitals vitals = new Vitals(
                 loops.size(),
                 (int) (100 * stolen.getAverage()),
                 (int) (100 * busiest.getAverage()),
-                reportedUnheard,
+                isBehind && formsConvoys
+                        ? Stream.concat(reportedUnheard.stream(), Stream.of(self))
+                                .toList()
+                        : reportedUnheard,
                 formsConvoys,
                 added(latest, Metric.FUSED),
                 added(latest, Metric.UNFUSED),

@@ -29,6 +29,11 @@ public interface Leadership {
         return List.of();
     }
 
+    /// Whether one node is to lead this group together with others, and enough nodes are left for that to pay.
+    default boolean isGathered() {
+        return false;
+    }
+
     /// Ends the term soon, and stands for the next.
     default void renewTerm() {
         throw new UnsupportedOperationException("this group has no elections");

@@ -87,14 +87,15 @@ class WhoLeadsTest {
     }
 
     @Test
-    void theyDoSoTooIfTheDirectorysNodeDiesWithTheLeader() {
+    void theySpreadAtOnceIfTheDirectorysNodeDiesWithTheLeader() {
         int leader = gather();
         lost = Set.of(leader, directory());
         lost.forEach(node -> host(node).machine.crash());
 
-        awaitOneLeader(1.2);
-
-        await("no convoy can run on three nodes, so they all lead", 10, () -> ledByTheLiving() == 3);
+        await(
+                "no convoy can run on three nodes, so they all lead",
+                1.2,
+                () -> led().size() == 3 && ledByTheLiving() == 3);
     }
 
     @Test
@@ -194,7 +195,7 @@ class WhoLeadsTest {
         start(false);
         lost = Set.of(0, 1);
         lost.forEach(node -> List.of(3, 4).forEach(to -> scene().world.wires().barConnections(node, to)));
-        scene().pass(0.3);
+        scene().pass(0.55);
         lost.forEach(scene().world.wires()::isolate);
         scene().pass(5);
         assertThat(led().get(2)).as("while it has room").isGreaterThan(GROUPS / 2);

@@ -36,6 +36,9 @@ final class CellShape {
 
     private static final int FULL_PERCENT = 75;
 
+    /// A leader that is fuller than this may become full if its traffic changes only a little.
+    private static final int ROOMY_PERCENT = 55;
+
     /// Spreading costs seconds of cold code, so a leader first has this long to work off a burst or a pause.
     private static final long FULL_NANOS = SECONDS.toNanos(5);
 
@@ -81,6 +84,7 @@ final class CellShape {
     private final Spell unrewarding = new Spell();
     private final Spell full = new Spell();
     private final Spell outdone = new Spell();
+    private final Spell starved = new Spell();
     private final Spell suitable = new Spell();
     private double leastFusedShare = LEAST_FUSED_SHARE;
     private boolean isByRole;
@@ -90,6 +94,9 @@ final class CellShape {
     private long mayMoveNanos;
     private int spreadings;
     private double loadWhenSpread;
+
+    /// The most transactions a second that the present leader has carried while it had room.
+    private double loadWithRoom;
 
     /// @param mayHaveRested whether an earlier term may have spread the cell just now
     CellShape(NodeReports reports, long periodNanos, boolean isByRole, boolean mayHaveRested, long nowNanos) {
@@ -149,7 +156,10 @@ final class CellShape {
                 .allMatch(node -> reports.hasReported(node.id())
                         ? reports.vitals(node.id()).formsConvoys()
                         : !before.isEmpty() || !node.isFit());
-        if (!hasOneFive || !allFormConvoys || live < FEWEST_LIVE_NODES) {
+        long behind = fit.stream().filter(node -> reports.isBehind(node.id())).count();
+        boolean hasNoSpare =
+                live < FEWEST_LIVE_NODES || (live < plan.nodes().size() && live - behind < FEWEST_LIVE_NODES);
+        if (!hasOneFive || !allFormConvoys || hasNoSpare) {
             restNanos = before.isEmpty() ? restNanos : REST_AFTER_A_FAULT * periodNanos;
             suitable.hasLasted(false, 0, nowNanos);
             return List.of();
@@ -157,20 +167,29 @@ final class CellShape {
         if (before.isEmpty()) {
             List<Integer> order = plan.order(before, -1);
             boolean hasRoom = order.stream().limit(2).allMatch(this::hasLoopsToLead);
-            leaderChangedNanos = nowNanos;
-            return mayNarrow(hasRoom, reports.transactions(fit), restNanos, nowNanos) ? order : List.of();
+            leaderChanged(nowNanos);
+            return mayNarrow(hasRoom && behind == 0, reports.transactions(fit), restNanos, nowNanos)
+                    ? order
+                    : List.of();
         }
         if (plan.nodes().stream().anyMatch(node -> node.isFit() && !reports.hasReported(node.id()))
                 && nowNanos - leaderChangedNanos < MOVE_NANOS) {
             return before;
         }
         List<Integer> order = plan.order(before, nextLeader(plan, before, nowNanos));
-        leaderChangedNanos = order.getFirst().equals(before.getFirst()) ? leaderChangedNanos : nowNanos;
+        if (!order.getFirst().equals(before.getFirst())) {
+            leaderChanged(nowNanos);
+        }
         if (hasCeasedToPay(order.getFirst(), fit, nowNanos)) {
             spreadFor(reports.transactions(fit), nowNanos);
             return List.of();
         }
         return order;
+    }
+
+    private void leaderChanged(long nowNanos) {
+        leaderChangedNanos = nowNanos;
+        loadWithRoom = 0;
     }
 
     private boolean hasLoopsToLead(int node) {
@@ -182,7 +201,7 @@ final class CellShape {
         int leader = order.getFirst();
         int deputy = order.get(1);
         int actual = plan.mainLeader();
-        List<Integer> eligible = plan.eligible().stream().map(Candidate::id).toList();
+        List<Integer> eligible = plan.mayLeadAll();
         if (actual != leader && eligible.contains(actual) && nowNanos - leaderChangedNanos >= MOVE_NANOS) {
             return actual;
         }
@@ -191,14 +210,31 @@ final class CellShape {
         }
         boolean isOutdone = eligible.contains(deputy)
                 && reports.presentCapacity(deputy) >= LeaderPlan.CLEARLY_BETTER * reports.presentCapacity(leader);
-        if (outdone.hasLasted(isOutdone, LASTING_NANOS, nowNanos)
-                && nowNanos - mayMoveNanos >= 0
+        boolean isBetter = outdone.hasLasted(isOutdone, LASTING_NANOS, nowNanos)
                 // Where steal wavers, the deputy may only be having a good moment.
-                && reports.capacity(deputy) >= reports.capacity(leader)) {
+                && reports.capacity(deputy) >= reports.capacity(leader);
+        boolean isWorthATry = starved.hasLasted(isStarved(leader, plan), LASTING_NANOS, nowNanos)
+                && eligible.contains(deputy)
+                && reports.presentCapacity(leader) < LeaderPlan.CLEARLY_BETTER * reports.presentCapacity(deputy);
+        if ((isBetter || isWorthATry) && nowNanos - mayMoveNanos >= 0) {
             mayMoveNanos = nowNanos + BETWEEN_MOVES_NANOS;
             return deputy;
         }
         return leader;
+    }
+
+    /// Whether it is full at a load that it has carried with room to spare. A neighbour or a quota may be taking
+    /// its CPU, which never shows as steal. Feeding a node that is behind would fill its deputy as well.
+    private boolean isStarved(int leader, LeaderPlan plan) {
+        int percent = reports.vitals(leader).busiestLoopPercent();
+        double load = reports.transactions(plan.nodes().stream()
+                .map(Candidate::node)
+                .filter(node -> node.id() == leader)
+                .toList());
+        loadWithRoom = percent <= ROOMY_PERCENT ? Math.max(loadWithRoom, load) : loadWithRoom;
+        return percent >= FULL_PERCENT
+                && loadWithRoom >= Math.max(BUSY_TRANSACTIONS, load)
+                && plan.nodes().stream().noneMatch(node -> node.isFit() && reports.isBehind(node.id()));
     }
 
     private boolean hasCeasedToPay(int leader, List<Node> nodes, long nowNanos) {

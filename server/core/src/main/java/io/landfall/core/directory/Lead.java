@@ -6,8 +6,10 @@ import io.landfall.core.wire.Encoder;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /// Who is to lead in one cell. It changes with the load and the machines for as long as the cluster runs, so it
 /// is a row that is overwritten, and no event of the [Catalog]. It bears only on time: a node with an old one, or
@@ -61,6 +63,15 @@ public record Lead(
                 .findFirst()
                 .map(Gathered::order)
                 .orElse(order);
+    }
+
+    /// The groups that have the same order as that one, if it has any.
+    public Set<Integer> ledWith(int group, Catalog catalog) {
+        List<Integer> its = catalog.group(group) instanceof Group known ? orderOf(known) : List.of();
+        return catalog.liveGroups().stream()
+                .filter(each -> !its.isEmpty() && orderOf(each).equals(its) && !catalog.isGivenUp(each.id()))
+                .map(Group::id)
+                .collect(Collectors.toSet());
     }
 
     /// The catalog that has the group may be older or newer than this row.

@@ -67,6 +67,15 @@ record LeaderPlan(List<Candidate> nodes, List<Entry> groups, int loops) {
         return ifAny(ifAny(nodes, Candidate::isPreferred), Candidate::isFit);
     }
 
+    /// Those that may be first in a gathered cell's order. It must have a leader, so fitness comes before the zones.
+    List<Integer> mayLeadAll() {
+        return ids(bestOf(nodes));
+    }
+
+    private static List<Candidate> bestOf(List<Candidate> some) {
+        return ifAny(ifAny(some, Candidate::isFit), Candidate::isPreferred);
+    }
+
     /// The moves that cannot wait: of groups whose homes may not lead them, and to nodes that have been left out.
     ///
     /// @param isByRole whether one node is to lead the shards, and another the rest
@@ -196,7 +205,7 @@ record LeaderPlan(List<Candidate> nodes, List<Entry> groups, int loops) {
                 : nodes.size() + 1));
         List<Integer> order = new ArrayList<>();
         while (!left.isEmpty()) {
-            List<Candidate> best = ifAny(ifAny(left, Candidate::isFit), Candidate::isPreferred);
+            List<Candidate> best = bestOf(left);
             double most = best.stream().mapToDouble(Candidate::capacity).max().orElseThrow();
             int wanted = order.isEmpty() ? first : order.size() == PLACE_OF_THE_DIRECTORY ? directory : -1;
             Predicate<Candidate> willDo =

@@ -80,6 +80,17 @@ final class LeaderPlanner {
         return isNews || !leadOf(node.cell()).order().isEmpty();
     }
 
+    /// Whether the cell is gathered, and has too few nodes left for a convoy. Its leader cannot bear that for long.
+    boolean hasLostItsSpare(int cell, Catalog catalog) {
+        if (!leadOf(cell).isGathered()) {
+            return false;
+        }
+        List<Node> nodes = catalog.nodes().stream()
+                .filter(node -> node.isActive() && node.cell() == cell)
+                .toList();
+        return nodes.stream().filter(node -> reports.isMissed(node, nodes)).count() > 1;
+    }
+
     /// Whether a node that leads there is sick or short of time.
     boolean isStrained(PlacementDraft draft, int cell) {
         return draft.nodesOf(cell).stream()

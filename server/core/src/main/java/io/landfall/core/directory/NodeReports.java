@@ -72,11 +72,17 @@ final class NodeReports {
         return Math.max(1, vitals(node).loops()) * (1 - stolen(vitals(node)));
     }
 
+    /// Whether it has said that it has yet to catch up in some group.
+    boolean isBehind(int node) {
+        return vitals(node).unheard().contains(node);
+    }
+
     /// Whether most of its cell have said that it does not answer. They know that long before the directory does.
     boolean isMissed(Node node, List<Node> cell) {
         return 2
                         * cell.stream()
-                                .filter(peer -> vitals(peer.id()).unheard().contains(node.id()))
+                                .filter(peer -> peer.id() != node.id()
+                                        && vitals(peer.id()).unheard().contains(node.id()))
                                 .count()
                 > cell.size();
     }

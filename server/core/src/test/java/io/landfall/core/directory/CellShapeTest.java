@@ -16,6 +16,8 @@ class CellShapeTest {
     private final int[] stolenPercent = new int[loops.length];
     private final List<Integer> leaders = new ArrayList<>();
     private int withoutConvoys = -1;
+    private int behind = -1;
+    private int starved = -1;
     private int perSecond = 10_000;
     private int mostOfOneNode = Integer.MAX_VALUE;
     private double fusedShare = 1;
@@ -75,6 +77,41 @@ class CellShapeTest {
         assertThat(fleet.order()).isNotEmpty();
     }
 
+    /// A neighbour takes its CPU, which shows as no steal.
+    @Test
+    void aLeaderThatIsFullAtALoadWhichItHasCarriedEasilyIsReplaced() {
+        Fleet fleet = fleet(5);
+        fleet.runMinutes(1);
+        starved = fleet.order().getFirst();
+        int deputy = fleet.order().get(1);
+        fleet.runMinutes(2);
+        assertThat(leaders).containsExactly(starved, deputy);
+    }
+
+    @Test
+    void ifItsDeputyIsFullTooTheCellIsSpread() {
+        Fleet fleet = fleet(5);
+        fleet.runMinutes(1);
+        List<Integer> order = fleet.order();
+        mostOfOneNode = perSecond / 2;
+        fleet.runPeriods(25);
+        assertThat(leaders).containsExactly(order.get(0), order.get(1), -1);
+    }
+
+    @Test
+    void itsLeaderStaysPutWhileThePreferredZoneIsDown() {
+        Fleet fleet = fleet(5);
+        fleet.prefer("z2");
+        fleet.runMinutes(1);
+        assertThat(fleet.order()).startsWith(2);
+        int deputy = fleet.order().get(1);
+
+        leaders.clear();
+        fleet.silent.add(2);
+        fleet.runMinutes(2);
+        assertThat(leaders).containsExactly(2, deputy);
+    }
+
     @Test
     void aLeaderThatIsFullForAFewSecondsKeepsItsCell() {
         mostOfOneNode = 80_000;
@@ -94,6 +131,21 @@ class CellShapeTest {
         perSecond = 90_000;
         fleet(5).runMinutes(5);
         assertThat(leaders).hasSize(1);
+    }
+
+    @Test
+    void itIsSpreadWhileOneNodeIsDownAndAnotherIsBehind() {
+        Fleet fleet = fleet(5);
+        behind = 3;
+        fleet.runMinutes(1);
+        assertThat(fleet.order()).isNotEmpty();
+
+        fleet.silent.add(4);
+        fleet.runMinutes(1);
+        assertThat(fleet.order()).isEmpty();
+        behind = -1;
+        fleet.runMinutes(1);
+        assertThat(fleet.order()).isNotEmpty();
     }
 
     @Test
@@ -133,8 +185,8 @@ class CellShapeTest {
         return new Vitals(
                 loops[node],
                 stolenPercent[node],
-                node == leader && perSecond > mostOfOneNode ? 100 : 30,
-                List.of(),
+                node != leader ? 30 : perSecond > mostOfOneNode ? 100 : node == starved ? 95 : 30,
+                node == behind ? List.of(node) : List.of(),
                 node != withoutConvoys,
                 fused,
                 transactions - fused,

@@ -118,6 +118,12 @@ public final class ConvoyMember {
         }
     }
 
+    void lookIfUnfit() {
+        if (voters.isEmpty() && convoy == null) {
+            voters = votersIfFit();
+        }
+    }
+
     private List<Integer> votersIfFit() {
         return roleLog.isHandingOver() || !runner.mayBeInConvoy() || convoys.isGivenUp(group)
                 ? List.of()

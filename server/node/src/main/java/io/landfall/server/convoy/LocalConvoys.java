@@ -4,6 +4,7 @@ import static java.util.Comparator.comparingDouble;
 import static java.util.Comparator.comparingInt;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.landfall.core.directory.Catalog;
 import io.landfall.core.model.ConvoyId;
 import io.landfall.core.model.Roster;
 import io.landfall.core.runtime.Convoy;
@@ -19,10 +20,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 /// Time is counted in *looks*, so a node that was paused does not blame its groups for that.
 public final class LocalConvoys implements ConvoyLeader {
     private static final long LOOK_NANOS = MILLISECONDS.toNanos(100);
+
+    /// During a [Takeover]. A group is fit a moment after it has arrived, once one more voter has answered.
+    private static final long GLANCE_NANOS = MILLISECONDS.toNanos(2);
 
     /// All the convoy's groups wait for one that does not commit, so it is soon given up.
     private static final int LOOKS_UNTIL_STUCK = 10;
@@ -62,6 +68,8 @@ public final class LocalConvoys implements ConvoyLeader {
     private final Map<Integer, ConvoyMember> members = new TreeMap<>();
     private final Map<Integer, Rest> rests = new HashMap<>();
     private volatile @Nullable RunningConvoy latest;
+    private volatile IntFunction<Set<Integer>> ledWith = _ -> Set.of();
+    private volatile @Nullable Takeover takeover;
     private boolean wasRunning;
     private boolean isMakingWay;
     private boolean haveAllLeft;
@@ -101,7 +109,20 @@ public final class LocalConvoys implements ConvoyLeader {
         watchers.add(watcher);
     }
 
+    @Override
+    public boolean isForming() {
+        return takeover != null;
+    }
+
+    @Override
+    public void expect(IntFunction<Set<Integer>> groupsLedWith) {
+        ledWith = groupsLedWith;
+    }
+
     synchronized void tellWatchers() {
+        if (isRunning()) {
+            takeover = null;
+        }
         if (wasRunning != isRunning()) {
             wasRunning = !wasRunning;
             watchers.forEach(watcher -> watcher.accept(wasRunning));
@@ -128,9 +149,37 @@ public final class LocalConvoys implements ConvoyLeader {
         ConvoyLoop loop = loops.get(context.group() % loops.size());
         ConvoyMember member = new ConvoyMember(this, loop, context, replica, log, leadership);
         synchronized (this) {
+            if (takeover == null && members.keySet().stream().allMatch(group -> group == Catalog.DIRECTORY)) {
+                beginTakeover(member.group, leadership);
+            }
+            if (takeover instanceof Takeover open) {
+                open.arrived(looks);
+            }
             members.put(member.group, member);
         }
         return member;
+    }
+
+    private void beginTakeover(int first, Leadership leadership) {
+        if (mayFuse() && leadership.isGathered()) {
+            Takeover begun = new Takeover(ledWith.apply(first), looks);
+            takeover = begun;
+            loops.forEach(loop -> loop.execute(() -> glanceOn(loop, begun)));
+        }
+    }
+
+    private void glanceOn(ConvoyLoop loop, Takeover during) {
+        if (during.equals(takeover)) {
+            loop.schedule(GLANCE_NANOS, () -> glanceOn(loop, during));
+            membersOn(loop).forEach(ConvoyMember::lookIfUnfit);
+            formIfComplete(during);
+        }
+    }
+
+    private synchronized void formIfComplete(Takeover during) {
+        if (!(latest instanceof RunningConvoy last && !last.hasEnded()) && during.isComplete(members)) {
+            form(choose());
+        }
     }
 
     synchronized void remove(ConvoyMember member) {
@@ -166,6 +215,9 @@ public final class LocalConvoys implements ConvoyLeader {
         looksWithArrivals = chosen.size() > chosenAtLastLook ? looksWithArrivals + 1 : 0;
         chosenAtLastLook = chosen.size();
         boolean isCalm = looksWithArrivals == 0 || looksWithArrivals > MOST_LOOKS_FOR_ARRIVALS;
+        if (takeover instanceof Takeover open && open.isOverdue(looks)) {
+            takeover = null;
+        }
         RunningConvoy convoy = latest;
         if (convoy != null && !convoy.hasEnded()) {
             lastOpenAtLook = looks;
@@ -174,7 +226,9 @@ public final class LocalConvoys implements ConvoyLeader {
                 convoy.drain();
             }
             convoy.giveUpIfStuck(LOOKS_UNTIL_STUCK);
-        } else if (isCalm && (convoy == null || haveAllLeft || looks - lastOpenAtLook > LOOKS_UNTIL_STUCK)) {
+        } else if (isCalm
+                && takeover == null
+                && (convoy == null || haveAllLeft || looks - lastOpenAtLook > LOOKS_UNTIL_STUCK)) {
             form(chosen);
         }
     }

@@ -38,9 +38,9 @@ final class PlannedHandover {
         triedAt = worker.now();
     }
 
-    /// Call at each tick. All the groups of a gathered cell then move within one, outside the loop's allowance.
-    void followOrder(Configuration members, Groups.Placement placement) {
-        List<Integer> order = placement.order().nodes();
+    /// Call at each tick and each new placement. A gathered cell's groups move together, outside the loop's allowance.
+    void followOrder(Configuration members) {
+        List<Integer> order = member.order();
         wasGathered |= !order.isEmpty();
         if (order.isEmpty() || order.getFirst() == worker.self() || !isDue()) {
             return;

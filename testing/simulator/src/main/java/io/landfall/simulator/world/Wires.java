@@ -55,6 +55,7 @@ public final class Wires {
     private Weather weather = Weather.CALM;
     private boolean sparesProbes;
     private boolean losesDetours;
+    private boolean losesCatchUps;
 
     Wires(World world) {
         this.world = world;
@@ -124,6 +125,11 @@ public final class Wires {
     /// From now on no message gets round a cut, as when no search finds a path.
     public void loseDetours() {
         losesDetours = true;
+    }
+
+    /// While this is so, a node that has fallen behind stays so.
+    public void loseCatchUps(boolean loses) {
+        losesCatchUps = loses;
     }
 
     /// This one way loses that share of its packets. As under TCP, that shows as delays and in a count of resends.
@@ -246,7 +252,9 @@ public final class Wires {
         if (message == null) {
             return;
         }
-        if (world.chance(weather.loss) || (losesDetours && message.channel() == Channel.DETOUR)) {
+        if (world.chance(weather.loss)
+                || (losesDetours && message.channel() == Channel.DETOUR)
+                || (losesCatchUps && message.channel() == Channel.CATCH_UP)) {
             return;
         }
         if (world.chance(weather.duplication)) {
