@@ -104,7 +104,9 @@ final class TurnScheduler {
     /// Netty holds one timer, for the earliest of all loops'.
     private @Nullable Future<?> alarm;
 
-    private long alarmNanos;
+    /// When it goes off. A cycle follows, which looks at every loop's timers.
+    private volatile long alarmNanos = NettyLoop.NEVER;
+
     private long restedNanos = System.nanoTime();
 
     /// A lone loop is also the network's, and has no worker, because its machine has no core for another thread.
@@ -260,12 +262,20 @@ final class TurnScheduler {
             long loop = 1L << index;
             if ((offered.getAndAccumulate(~loop, (all, kept) -> all & kept) & loop) != 0) {
                 loops.get(index).turn();
-                turnEnded(loop);
+                turnEnded(index);
             }
         }
     }
 
-    private void turnEnded(long loop) {
+    private void turnEnded(int index) {
+        long loop = 1L << index;
+        if (load.runsFree() && (awaited.get() & loop) == 0) {
+            // Its frames have woken the sockets' thread by themselves.
+            if (loops.get(index).firstTimerNanos() < alarmNanos) {
+                hurry();
+            }
+            return;
+        }
         long before = awaited.getAndAccumulate(~loop, (all, kept) -> all & kept);
         if ((before & loop) == 0) {
             // Its cycle has gone on without its frames and its timers.
@@ -322,7 +332,7 @@ final class TurnScheduler {
         for (NettyLoop loop : loops) {
             first = Math.min(first, loop.firstTimerNanos());
         }
-        if (first == NettyLoop.NEVER || (alarm != null && alarmNanos <= first)) {
+        if (alarmNanos <= first) {
             return;
         }
         if (alarm != null) {
@@ -334,6 +344,7 @@ final class TurnScheduler {
 
     private void onAlarm() {
         alarm = null;
+        alarmNanos = NettyLoop.NEVER;
         wake();
     }
 }
