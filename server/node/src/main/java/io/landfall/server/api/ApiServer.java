@@ -1,7 +1,6 @@
 package io.landfall.server.api;
 
 import com.google.common.base.Throwables;
-import com.linecorp.armeria.common.util.EventLoopGroups;
 import com.linecorp.armeria.server.Route;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
@@ -47,7 +46,7 @@ public final class ApiServer implements AutoCloseable {
     public static ApiServer start(
             InetSocketAddress address, ApiSettings apiSettings, int threads, MemoryBudget budget, Backend backend)
             throws IOException {
-        EventLoopGroup workers = EventLoopGroups.newEventLoopGroup(threads, "api", true);
+        EventLoopGroup workers = new ApiThreads(threads);
         ServerBuilder builder = Server.builder()
                 .workerGroup(workers, false)
                 .meterRegistry(new CompositeMeterRegistry())
