@@ -79,6 +79,10 @@ public final class Door {
         public final long waitedNanos() {
             return startedNanos - arrivedNanos;
         }
+
+        final long tookNanos(long nowNanos) {
+            return Math.max(0, nowNanos - startedNanos);
+        }
     }
 
     /// New work is refused after this, so an overload leaves no backlog. Refusing it sooner would only have it sent
@@ -157,6 +161,16 @@ public final class Door {
         Arrays.setAll(baselines, _ -> new LatencyBaselines());
     }
 
+    /// Runs calls of this door while holding its lock throughout.
+    public synchronized void together(Runnable calls) {
+        calls.run();
+    }
+
+    /// Call within [#together].
+    LatencyBaselines baselines(Path path) {
+        return baselines[path.ordinal()];
+    }
+
     /// Says whether the call may start now. If not, it will be told [Entrant#waited].
     public synchronized boolean enter(Entrant entrant, long nowNanos) {
         reviewIfDue(nowNanos);
@@ -180,7 +194,7 @@ public final class Door {
     }
 
     /// Call once for each call that has started.
-    public void leave(Entrant entrant, long nowNanos) {
+    void leave(Entrant entrant, long nowNanos) {
         giveBack(entrant, entrant.work == Work.FIRST_READ, nowNanos);
     }
 
@@ -200,8 +214,8 @@ public final class Door {
 
     /// Takes in a call that has waited for no key, before it leaves, and returns its delay since it started. At best
     /// it is as fast as the farthest leader that it needed.
-    public synchronized long observe(Entrant entrant, Path path, int[] leaders, long nowNanos) {
-        long took = Math.max(0, nowNanos - entrant.startedNanos);
+    synchronized long observe(Entrant entrant, Path path, int[] leaders, long nowNanos) {
+        long took = entrant.tookNanos(nowNanos);
         boolean idle = true;
         for (int number : entrant.cells) {
             idle &= cell(number, nowNanos).pool.isIdle();

@@ -3,7 +3,7 @@ package io.landfall.server.gateway;
 import java.util.Arrays;
 
 /// How long one kind of call takes when nothing queues, by the node that leads its group. What a call takes beyond
-/// that is its *delay*, so that distance is not taken for overload. The [Door]'s lock guards it.
+/// that is its *delay*, so that distance is not taken for overload. The [Door]'s lock guards its own.
 ///
 /// A baseline falls towards any shorter time. It must also rise when a path gets longer, but not with a standing
 /// queue, or the pools would let that grow without end. So it follows longer times only while the node is too idle
@@ -24,17 +24,30 @@ final class LatencyBaselines {
     ///
     /// @param idle whether the node has too few calls open to make a queue
     long observe(int node, long tookNanos, long nowNanos, boolean idle) {
+        long baseline = of(node, tookNanos, nowNanos);
+        if (tookNanos < baseline || idle) {
+            baseline += (tookNanos - baseline) / SMOOTHING;
+        }
+        set(node, baseline - nowNanos / NANOS_PER_DRIFT);
+        return baseline;
+    }
+
+    /// The first call to a node is its own baseline.
+    long of(int node, long tookNanos, long nowNanos) {
+        return node >= byNode.length || byNode[node] == UNKNOWN ? tookNanos : byNode[node] + nowNanos / NANOS_PER_DRIFT;
+    }
+
+    /// The other must have observed a call to the node.
+    void copy(int node, LatencyBaselines other) {
+        set(node, other.byNode[node]);
+    }
+
+    private void set(int node, long lessDrift) {
         if (node >= byNode.length) {
             int known = byNode.length;
             byNode = Arrays.copyOf(byNode, 2 * node + 1);
             Arrays.fill(byNode, known, byNode.length, UNKNOWN);
         }
-        long drift = nowNanos / NANOS_PER_DRIFT;
-        long baseline = byNode[node] == UNKNOWN ? tookNanos : byNode[node] + drift;
-        if (tookNanos < baseline || idle) {
-            baseline += (tookNanos - baseline) / SMOOTHING;
-        }
-        byNode[node] = baseline - drift;
-        return baseline;
+        byNode[node] = lessDrift;
     }
 }
