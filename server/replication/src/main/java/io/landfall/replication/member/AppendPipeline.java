@@ -159,6 +159,15 @@ final class AppendPipeline {
         return Math.max(state.commitIndex(), tail.committed());
     }
 
+    /// The last entry that every other member has acknowledged.
+    long heldByAll() {
+        long least = last();
+        for (RaftEndpoint follower : state.remoteMembers()) {
+            least = Math.min(least, leaderState.getFollowerState(follower).matchIndex());
+        }
+        return least;
+    }
+
     /// Asks the streaming voters whether this member still leads. Returns the number of that check, or 0 if too few are
     /// streaming to make a majority.
     long checkLeadership() {
