@@ -52,7 +52,11 @@ final class EarlierTurns {
     }
 
     /// The turn's part has come, and may yet lose. A first attempt with the same age as its turn needs no note.
+    /// Nor does a joint's part, which ends its turn only as it commits.
     void used(Turn turn, LivePart part) {
+        if (part.isFused) {
+            return;
+        }
         Note note = noteOf(turn.name);
         if (note != null || part.header.id().attempt() > 1 || part.sinceMicros != turn.sinceMicros) {
             note(part, note != null && isSameRun(note, turn) ? note.nanos() : turn.firstBeganNanos);

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /// nobody is charged for it. A note that is dropped, or taken for another name's, costs fairness and never safety.
 public final class RecentReaders {
     private static final int MOST_NOTES = 16_384;
-    private static final int ENDINGS = 4096;
+    private static final int ENDINGS = 4 * MOST_NOTES;
     private static final long KEPT_NANOS = MINUTES.toNanos(1);
 
     /// @param attempts the number of the attempt whose part ended its last run, or 0 if no part has
