@@ -30,7 +30,8 @@ final class ApiThreads extends MultiThreadIoEventLoopGroup {
     @Override
     public ChannelFuture register(Channel channel) {
         var emptiest = Collections.min(
-                connections.entrySet(), Comparator.comparingInt(each -> each.getValue().get()));
+                connections.entrySet(),
+                Comparator.comparingInt(each -> each.getValue().get()));
         emptiest.getValue().incrementAndGet();
         ChannelFuture registered = emptiest.getKey().register(channel);
         var _ = channel.closeFuture().addListener(_ -> emptiest.getValue().decrementAndGet());

@@ -130,6 +130,26 @@ class DoorTest {
     }
 
     @Test
+    void aLoopsExitGivesBackATurnsCreditsAtItsEndAndThenKnowsTheDistance() {
+        DoorExit exit = new DoorExit(door, loop);
+        int[] leader = {0};
+        List<Caller> burst = unanswered(GREEDY, OWN, Work.NEW, 1_000);
+        pass(50);
+        for (Caller answered : burst.subList(0, 3)) {
+            var _ = exit.observe(answered, Door.Path.COMMIT, leader, nowNanos);
+            exit.leave(answered);
+        }
+        assertThat(started(burst)).isEqualTo(FIRST);
+
+        pass(1);
+        assertThat(started(burst)).isEqualTo(FIRST + 3);
+        assertThat(exit.observe(burst.get(3), Door.Path.COMMIT, leader, nowNanos))
+                .as("the delay of a call that took 51 ms where 10 is usual")
+                .isBetween(35 * MS, 45 * MS);
+        assertThat(exit.shareOf(GREEDY, nowNanos)).isEqualTo(door.shareOf(GREEDY, nowNanos));
+    }
+
+    @Test
     void largeCallsTakeMoreCredits() {
         List<Caller> large = IntStream.range(0, 100)
                 .mapToObj(_ -> new Caller(GREEDY, OWN, Work.NEW, 60_000, 10_000, _ -> {}))
