@@ -10,7 +10,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 /// now and then, and the turns' waits decide.
 final class FreeWorkers {
     /// A transaction waits for about eight turns.
-    private static final long LONGEST_MEAN_WAIT_NANOS = 200_000;
+    private static final long LONGEST_MEAN_WAIT_NANOS = 300_000;
 
     /// One period with long waits may be a collection's pause.
     private static final int PERIODS_OF_QUEUEING = 2;
