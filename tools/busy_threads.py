@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs tools/measure.sh with these arguments, and says which threads limit its rate. It needs Linux.
 
-    NODE_FLAGS=--convoys tools/busy_threads.py --rate 60000 --ramp 8 --warmup 16 --seconds 28
+    tools/busy_threads.py --rate 60000 --ramp 8 --warmup 16 --seconds 28
 
 It prints ROWS (default 4) stretches of the seconds after the warm-up, so a long --ramp shows where the rate stops rising. The columns:
 
