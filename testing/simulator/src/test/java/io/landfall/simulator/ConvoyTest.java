@@ -180,6 +180,9 @@ class ConvoyTest {
 
         answers.forEach(ConvoyTest::assertCommitted);
         assertThat(fused() - before).isEqualTo(600);
+        assertThat(answers)
+                .as("no row is written before its part has a revision")
+                .allMatch(answer -> answer.get().getOutcome().getParts(0).getRevision() > 0);
     }
 
     @Test
