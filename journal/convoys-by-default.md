@@ -65,6 +65,20 @@ The simulator's scenes and the system tests had never run with convoys. Most fai
 
 In the simulator's overload a convoy carried 4,800 bookings a second, and two rounds 580. Once its loop was full the planner spread it, and the rate fell to that of two rounds. Only messages take time there, so the ratio means nothing, but the scene now requires that it falls no lower.
 
+## Planted bugs
+
+Of the fifteen that came with fusing, the scenes and unit tests missed two: `convoy-commits-as-it-arrives` and `convoy-the-shard-does-not-wait`. Both need a leader whose loops are unevenly busy, and no scene had one.
+One now has. A member also stops at a share that is out of order, since that shows in no answer until a convoy is cut off there. Each was then seen to fail that scene.
+
+## What has not been shown
+
+All of this ran on a machine with ten to thirty runnable threads for each core.
+
+- **The crash with 5,000 staged.** Staged transactions take two rounds, and the stall that strands them stops all fusing. With convoys on, one of the scenes failed because the leaders moved after it had chosen its coordinator, so it had stranded too few. All 10,592 that it had stranded committed, within 982 ms.
+  The planner spreads a cell that fuses too few, so that can recur, and the suite plays these scenes in two rounds only.
+- **The audit that drops unsynced writes** is in the suite with convoys, and gave no verdict in three tries. Nodes were shunned in turn, and the cluster was not serving again within the audit's two minutes. In one try `landfall resume` was answered over a minute after the cold start had asked for it.
+- **5,000 new seeds.** A few hundred ran, and none failed.
+
 ## An attempt to remove the stop
 
 One group with no majority, together with the loss of the leader, [stops every group that holds a share](convoys.md#when-a-group-has-no-majority). All that follows is reasoned, and not modelled.

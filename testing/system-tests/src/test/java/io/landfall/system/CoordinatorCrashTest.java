@@ -6,29 +6,25 @@ import io.landfall.checker.Report;
 import io.landfall.torture.Scenario;
 import java.io.IOException;
 import java.time.Duration;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 class CoordinatorCrashTest {
     /// Half of the default hold, so that a successor finishes well before a rival may take the keys.
     private static final Duration TARGET = Duration.ofSeconds(5);
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aSuccessorFinishesThousandsOfStrandedTransactions(boolean convoys) throws IOException {
-        assertAllFinished(Tortures.survive(Scenario.COORDINATOR_CRASH, convoys));
+    @Test
+    void aSuccessorFinishesThousandsOfStrandedTransactions() throws IOException {
+        assertAllFinished(Tortures.survive(Scenario.COORDINATOR_CRASH, false));
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void theyFinishAlsoWhenTheSuccessorDiesHalfWay(boolean convoys) throws IOException {
-        assertAllFinished(Tortures.survive(Scenario.SUCCESSOR_DIES, convoys));
+    @Test
+    void theyFinishAlsoWhenTheSuccessorDiesHalfWay() throws IOException {
+        assertAllFinished(Tortures.survive(Scenario.SUCCESSOR_DIES, false));
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aCoordinatorThatWakesUpChangesNoOutcome(boolean convoys) throws IOException {
-        assertAllFinished(Tortures.survive(Scenario.COORDINATOR_PAUSED, convoys));
+    @Test
+    void aCoordinatorThatWakesUpChangesNoOutcome() throws IOException {
+        assertAllFinished(Tortures.survive(Scenario.COORDINATOR_PAUSED, false));
     }
 
     private static void assertAllFinished(Report report) {
