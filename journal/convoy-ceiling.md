@@ -86,6 +86,9 @@ Spreading a few groups at a time would not help. A booking touches five or six g
 - **More shards, to even out the loops.** Twenty shards on eight loops looked like the cause of the uneven loops. But three loops stood out, not four, and also among sixteen: they have the hot collections. Not run.
 - **More threads for the collector.** Sixteen for six took the median pause from 23 ms to 16, but a node that has its own machine has them already. Not taken.
 
+- **The comparison in turns was lost.** Three runs each of this build and of 0.3.0 were made, but a wrong filter kept only their first seven seconds, so no figure here has been repeated. In those seconds of the ramp, three of 42 had a p50 of 11 to 18, against 3 to 9 in the others. That may be `FreeWorkers` adding threads late, or the compilers.
+  The two runs on sixteen loops let turns wait 0.2 ms (100,000) and 0.4 ms (60,000) before adding threads, and the default is 0.3. Two rounds on sixteen loops have no figure beyond that ramp, in which they matched 0.3.0.
+
 ## What stands in the way
 
 - **150 µs a booking is missed: it takes 204.** Followers that take blocks whole would save at most 20, by the prototype, and the rest is the leader's crossings. Neither opaque blocks nor followers in bulk were built.
