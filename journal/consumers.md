@@ -63,3 +63,20 @@ A change has no time, and a place's own time is wrong both ways: it is old after
 
 `ConsumerLoad` runs beside the other side loads in the simulator and the torture, with three copies that crash, fail and give up. `ConsumersTest` scripts the times. `WorkersConformanceTest` runs both loops in every client and over plain HTTP, while nodes are killed.
 **No rate has been measured.** One consumer commits at most 100 changes in each batch, which takes a read of the place, a page, another read and one round.
+
+## A tester's trial
+
+A tester who had not built this wrote a booking service in Python from the manual, with holds, confirmation, refunds, repairs and two consumers. It took 49 lines, with a third consumer that counted. About 15 were plumbing: turning an outcome into a reply, naming the steps and starting the workers.
+
+These held on five secured processes with convoys, in one run each:
+
+- Three copies of three consumers ran while copies and nodes were killed and paused. One consumer applied 3,723 changes once each and in order, and each of 789 refunds was paid once. Each of 1,252 replays gave the first invoice's number.
+- Three workers repaired six partials once each, beside ten that always threw. A partial that was given up was repaired by the next worker.
+- After a drop, a restore, an import and a retention, a consumer stopped with an error, and a rescan gave exactly the keys that it had missed. An idle consumer, and one with a rare prefix, outlived a retention of 10 s.
+- Another tenant's token got no label, context, result or actor from lookups, replays, lists or the filtered stream. No node's log had any. All five fields came through a restore and an import, and an erasure took closed partials' contexts from the stream too.
+- Beside nodes of version 15, a label was refused in words. `consume` ended when its client moved to such a node, and went on from its place after the upgrade.
+
+No wrong answer was found. The Python client stored the `repr` of an error as a consumer's reason, which for a refused call had the node's whole answer in it. It now stores the error's words.
+"One always gets on" holds only for a handler that ends within the client's deadline. A slower one is stuck, with an error that blames the nodes. The manual now says so.
+
+Not tried: the Java and Node.js loops, the console in a browser, network partitions, and a repair while nodes fail.

@@ -123,7 +123,7 @@ class Repairs:
         try:
             outcome = await self._client.transact(partial.repair_name, function)
         except Exception as error:
-            failure = repr(error)
+            failure = _in_words(error)
         else:
             if _gave_up(outcome):
                 _LOG.warning("The partial %r is left open: %r", partial.id, outcome.message)
@@ -160,7 +160,7 @@ async def consume(client: Client, request: pb.ConsumeRequest, handler: Callable[
                 return
             request.failure, request.gave_up = outcome.message, _gave_up(outcome)
         except Exception as error:
-            request.failure = shortened(repr(error).encode(errors="replace").decode())
+            request.failure = shortened(_in_words(error).encode(errors="replace").decode())
         if not client.nodes.closed:
             _LOG.warning("A batch of the consumer %r did not commit: %r", request.name, request.failure)
 
@@ -172,6 +172,11 @@ async def consume(client: Client, request: pb.ConsumeRequest, handler: Callable[
         await _pause(client, batch.pause_micros / 1e6)
 
     await _until_closed(client, step)
+
+
+def _in_words(error: Exception) -> str:
+    """Not its `repr`, which for a refused call has the node's whole answer."""
+    return f"{type(error).__name__}: {error}"
 
 
 def _gave_up(outcome: Outcome) -> bool:
