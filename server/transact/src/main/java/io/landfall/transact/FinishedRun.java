@@ -71,7 +71,8 @@ public final class FinishedRun {
             Consumer<Answer> client) {
         this.finish = finish;
         state = checkedState(finish);
-        wasTurnedAway = wasTurnedAway(finish, state);
+        // A build without the room marks any read that had to wait, and submits that run.
+        wasTurnedAway = room.exists() && wasTurnedAway(finish, state);
         steps = new Steps(cluster, clocks, startNanos, deadlineMillis, answer -> answer(answer, client));
         state.sinceMicros = state.sinceMicros(finish.getRun(), clocks.nowMicros() - steps.spentNanos() / 1_000);
         walk = new NameWalk(steps, state, finish);
@@ -150,24 +151,16 @@ public final class FinishedRun {
     public void start(boolean begun) {
         switch (finish.getEnding()) {
             case RETURNED -> {
-                if (submitsFirst(finish) && (wasTurnedAway || (!walk.isRepair() && visit.wouldJumpALine()))) {
-                    if (!wasTurnedAway) {
-                        // A node that has not heard of that line may submit another copy, which is as bad as a decline.
-                        walk.mayDecline();
-                    }
-                    check.releaseTurns();
-                    reruns.afterTurnedAway();
-                } else if (submitsFirst(finish)) {
-                    check.releaseTurnsOutside(finish.getTransaction());
-                    visit.tell(Progress.SUBMITTED);
-                    var whole = finish.getTransaction().toBuilder().mergeFrom(header(finish, state, state.sinceMicros));
-                    steps.askWithin(
-                            Long.MAX_VALUE,
-                            Call.newBuilder().setSubmit(whole).setBegun(begun || hasBegun()),
-                            this::onSubmitted);
-                } else {
+                if (!submitsFirst(finish)) {
                     check.releaseTurns();
                     walk.skipLostRepairs(reruns::atOnce);
+                } else if (wasTurnedAway) {
+                    check.releaseTurns();
+                    reruns.afterTurnedAway();
+                } else if (!walk.isRepair() && visit.wouldJumpALine()) {
+                    submitInItsTurn();
+                } else {
+                    submit(begun);
                 }
             }
             case NOT_RUN -> {
@@ -196,6 +189,24 @@ public final class FinishedRun {
                 steps.answer(to -> to.setRethrow(true));
             }
         }
+    }
+
+    /// A node that has not heard of the line may submit another copy of this finish. So the function must not run
+    /// again as this attempt, or its caller would take the wrong run for the one that landed.
+    private void submitInItsTurn() {
+        check.releaseTurns();
+        steps.afterReleases(() -> visit.enterToSubmit(() -> submit(true), saturated -> {
+            walk.mayDecline(); // That copy's submit would be as bad as a late decline.
+            reruns.refuse(saturated);
+        }));
+    }
+
+    private void submit(boolean begun) {
+        check.releaseTurnsOutside(finish.getTransaction());
+        visit.tell(Progress.SUBMITTED);
+        var whole = finish.getTransaction().toBuilder().mergeFrom(header(finish, state, state.sinceMicros));
+        steps.askWithin(
+                Long.MAX_VALUE, Call.newBuilder().setSubmit(whole).setBegun(begun || hasBegun()), this::onSubmitted);
     }
 
     /// Over HTTP a caller cannot say so.

@@ -91,10 +91,11 @@ final class Reruns {
             return;
         }
         visit.tell(Room.Progress.LEFT);
-        steps.afterReleases(() -> visit.enter(
-                reads -> answer(0, reads),
-                saturated ->
-                        refuse(saturated.key().collection(), saturated.key().key(), saturated.lineMillis())));
+        steps.afterReleases(() -> visit.enter(reads -> answer(0, reads), this::refuse));
+    }
+
+    void refuse(Room.Verdict.Saturated line) {
+        refuse(line.key().collection(), line.key().key(), line.lineMillis());
     }
 
     /// Ends the call because of a saturated key.

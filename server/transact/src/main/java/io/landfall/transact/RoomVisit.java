@@ -97,43 +97,66 @@ final class RoomVisit {
     ///
     /// @param again takes the reads for the next run, whose state is then set
     void enter(Consumer<List<FreshRead>> again, Consumer<Verdict.Saturated> refused) {
+        Room.Visit visit = nextVisit();
+        // A quick function runs again if it must wait on, since that tells how much time is left.
+        enter(visit, visit.leaseMillis() > SLOW_LEASE_MILLIS, refused, () -> again.accept(List.of()), pass -> {
+            state.leaseMillis = visit.leaseMillis();
+            read(visit.wants(), pass.awaited(), again);
+        });
+    }
+
+    /// The same, for a run that is submitted as it is, with a pass or without.
+    void enterToSubmit(Runnable submit, Consumer<Verdict.Saturated> refused) {
+        enter(nextVisit(), true, refused, submit, _ -> {
+            passVisit = state.visits;
+            submit.run();
+        });
+    }
+
+    private Room.Visit nextVisit() {
         Run run = finish.getRun();
-        List<Want> wants = Wants.of(finish, reads);
         long runMillis = Math.max(0, Long.divideUnsigned(run.getElapsedMicros(), 1_000) - state.runBeganMillis);
         int leaseMillis = Math.clamp(
                 runMillis + Math.min(runMillis, LONGEST_SPARE_MILLIS), SHORTEST_LEASE_MILLIS, LONGEST_LEASE_MILLIS);
         long leftMillis = Math.min(steps.leftNanos() / 1_000_000, TurnPolicy.leftMillis(run) - steps.spentMillis());
-        var visit = new Room.Visit(
+        return new Room.Visit(
                 caller(),
                 ++state.visits,
                 state.sinceMicros,
                 state.number > 1,
-                wants,
+                Wants.of(finish, reads),
                 leaseMillis,
                 new TurnPolicy(run, state).patienceMillis(),
                 Math.clamp(leftMillis * 7 / 8, 0, Integer.MAX_VALUE));
+    }
+
+    /// @param resends whether a wait that outlasts this request goes on in a copy of it
+    private void enter(
+            Room.Visit visit,
+            boolean resends,
+            Consumer<Verdict.Saturated> refused,
+            Runnable withoutPass,
+            Consumer<Verdict.Pass> withPass) {
         state.leaveRoom();
         room.enter(visit, verdict -> {
             switch (verdict) {
                 case Verdict.Pass pass -> {
                     state.sinceMicros = Math.max(1, pass.sinceMicros());
-                    state.leaseMillis = leaseMillis;
-                    read(wants, pass.awaited(), again);
+                    withPass.accept(pass);
                 }
                 case Verdict.Saturated saturated -> refused.accept(saturated);
                 case Verdict.NotYet(long waitedMillis) -> {
-                    // A quick function runs again, since that tells how much time is left.
-                    if (leaseMillis > SLOW_LEASE_MILLIS
-                            && waitedMillis + leaseMillis + 3 * leftMillis < TurnPolicy.leftMillis(run)) {
+                    long neededMillis = waitedMillis + visit.leaseMillis() + 3L * visit.leftMillis();
+                    if (resends && neededMillis < TurnPolicy.leftMillis(finish.getRun())) {
                         steps.answer(to -> to.setFailure(Steps.failure(
                                 Status.Code.UNAVAILABLE, "it still waits for its keys; send the same request again")));
                     } else {
-                        again.accept(List.of());
+                        withoutPass.run();
                     }
                 }
                 case Verdict.Away away -> {
                     state.queuesAtKeys |= away == Verdict.Away.GO_WITHOUT;
-                    again.accept(List.of());
+                    withoutPass.run();
                 }
             }
         });

@@ -81,6 +81,11 @@ public final class TurnPolicy {
                 || (state.leaseMillis > 0 && state.strays >= MOST_STRAYS);
     }
 
+    /// Whether it goes to the room if others wait there for a key that it reads.
+    public boolean heedsLines() {
+        return run.getTurns() != Run.Turns.NEVER && state.leaseMillis == 0 && !waits();
+    }
+
     /// Unless it waits, it is turned away from a key that more have or wait for.
     public int mostRivals() {
         return run.getEarlierReads() == 0 && state.leaseMillis == 0 ? MOST_RIVALS_OF_FIRST_READ : 0;

@@ -1,5 +1,6 @@
 package io.landfall.server.calls;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -53,6 +54,16 @@ public final class RoomCalls {
 
     boolean isOpen(Catalog known) {
         return !isShut && known.clusterVersion() >= ClusterVersion.WAITING_ROOM;
+    }
+
+    /// Whether a function reads a key that others wait for, though its leader may not know. What it reads would be
+    /// stale by the end of its own wait, so the answer is marked, and every copy of its finish then runs it again.
+    boolean turnsAway(GivenRead read) {
+        return read.policy != null
+                && lines.anyIn(read.collection())
+                && read.policy.heedsLines()
+                && read.keys.stream()
+                        .anyMatch(key -> lines.contains(read.collection(), new String(key.array(), UTF_8)));
     }
 
     /// @param mayWrite says in which collections the client may keep others waiting
