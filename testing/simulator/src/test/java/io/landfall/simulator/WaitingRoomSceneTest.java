@@ -7,9 +7,13 @@ import static io.landfall.simulator.Functions.Use.INCREMENT;
 import static io.landfall.simulator.Functions.Use.PUT;
 import static io.landfall.simulator.Functions.Use.TAKE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.landfall.api.Call;
 import io.landfall.core.room.WaitingRoom;
 import io.landfall.core.wire.ClusterVersion;
+import io.landfall.server.auth.Caller;
+import io.landfall.server.budget.ClientIds;
 import io.landfall.server.budget.Requester;
 import io.landfall.simulator.Functions.Booking;
 import io.landfall.simulator.Functions.End;
@@ -216,6 +220,50 @@ class WaitingRoomSceneTest {
         }
 
         assertThat(verdicts).hasSize(2).hasOnlyElementsOfType(Room.Verdict.Pass.class);
+    }
+
+    /// Each says that its run took 13 s, is given a pass, and never comes back.
+    @Test
+    void aTenantThatWastesLongPassesGainsNothingByNewConnections() {
+        start();
+        Host host = scene.cluster.host(0);
+        for (int i = 0; i < 80; i++) {
+            Call finish = Scene.parse(
+                    "transact { run { name: 'gone%d' elapsed_micros: 13000000 } call_id: 1 contended: true transaction { %s } }"
+                            .formatted(i, Scene.part("a", "checks { key: 'hot' } " + Scene.put("hot", 1, ""))),
+                    Call.class);
+            var node = Caller.ANYONE.runnerAt(host.nodeService(), new Requester(ClientIds.of("other", i)));
+            host.machine.process().after(i * SECOND / 2, () -> node.call(List.of(finish), _ -> {}));
+        }
+        scene.pass(17);
+
+        functions.offer(2, 15, () -> new Function(HOT));
+        scene.pass(20);
+
+        assertThat(functions.all).isNotEmpty().extracting(each -> each.end).containsOnly(End.COMMITTED);
+    }
+
+    @Test
+    void aFunctionThatOutlastsTheLongestPassCommitsIfNobodyWritesItsKeys() {
+        start();
+        Booking slow = functions.start(new Function(HOT).taking(20_000));
+        scene.pass(21);
+
+        assertThat(slow.end).isEqualTo(End.COMMITTED);
+        assertThat(slow.runs).isEqualTo(1);
+    }
+
+    /// See "A `transact` function that takes over 15 s" among the known issues.
+    @Test
+    void knownIssueButItStarvesBesideWritersThatNeverPause() {
+        start();
+        functions.offer(2, 35, () -> new Function(new Step("a", "hot", ADD)));
+        Booking slow = functions.start(new Function(HOT).taking(16_000));
+        scene.pass(35);
+        functions.finishAndCheck();
+
+        assertThat(slow.last.getOutcome().getRetryable()).isTrue();
+        assertThatThrownBy(() -> assertThat(slow.end).isEqualTo(End.COMMITTED)).isInstanceOf(AssertionError.class);
     }
 
     private void start() {

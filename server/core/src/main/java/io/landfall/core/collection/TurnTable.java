@@ -12,6 +12,7 @@ import io.landfall.core.message.ToGateway;
 import io.landfall.core.model.Part;
 import io.landfall.core.runtime.GroupContext;
 import io.landfall.core.runtime.HashChains;
+import io.landfall.core.runtime.LongLeases;
 import io.landfall.core.runtime.Metric;
 import io.landfall.core.runtime.RowCache;
 import io.landfall.core.runtime.RunningMedian;
@@ -351,6 +352,7 @@ final class TurnTable {
         }
         if (holder != null && holder.begun) {
             context.conflict(Metric.TURN_TAKEN, lock.key);
+            noteWaste(holder); // The next may begin before this one is found to have run out.
         }
         lock.giveTurn(turn);
     }
@@ -441,9 +443,15 @@ final class TurnTable {
         if (turn != null) {
             if (turn.begun) {
                 earlier.ranOut(turn);
-                leases.wasted(turn);
+                noteWaste(turn);
             }
             release(turn);
+        }
+    }
+
+    private void noteWaste(Turn turn) {
+        if (turn.hasPass()) {
+            leases.wasted(turn.client, turn.firstBeganNanos);
         }
     }
 

@@ -78,6 +78,7 @@ final class Visit {
     long dueNanos;
 
     long sweptNanos;
+    long passedNanos;
 
     /// Whether it may have read a write that has since been lost.
     boolean isDoomed;

@@ -12,6 +12,7 @@ import io.landfall.core.model.WantedKey.Use;
 import io.landfall.core.room.Visit.Claim;
 import io.landfall.core.room.Visit.Phase;
 import io.landfall.core.runtime.GroupContext;
+import io.landfall.core.runtime.LongLeases;
 import io.landfall.core.runtime.Metric;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -66,6 +67,7 @@ public final class WaitingRoom {
     private static final Comparator<Visit> BY_RANK = Comparator.comparingLong(visit -> visit.caller.rank);
 
     private final GroupContext context;
+    private final LongLeases leases;
     private final SequencedMap<Long, Visit.Caller> callers = new LinkedHashMap<>();
     private Map<Long, Visit> visits = new LinkedHashMap<>();
     private Map<Line.Key, Line> lines = new HashMap<>();
@@ -75,6 +77,7 @@ public final class WaitingRoom {
 
     public WaitingRoom(GroupContext context) {
         this.context = context;
+        leases = new LongLeases(context);
         nextSweepNanos = context.nanoTime();
     }
 
@@ -161,6 +164,7 @@ public final class WaitingRoom {
                 remove(visit);
             }
             case GAVE_UP -> {
+                stopRunning(visit); // Its pass was put to use.
                 remove(visit);
                 wakeThoseBehind(visit, now);
             }
@@ -201,6 +205,7 @@ public final class WaitingRoom {
         if (visits.isEmpty() || now - nextSweepNanos < 0) {
             return !visits.isEmpty();
         }
+        leases.expire();
         List<Visit> all = new ArrayList<>(visits.values());
         all.sort(BY_RANK);
         long claims = 0;
@@ -308,7 +313,8 @@ public final class WaitingRoom {
         waiter.caller.hadPass = true;
         waiter.caller.timesPassed = 0;
         waiter.caller.waitedNanos = 0;
-        waiter.dueNanos = nowNanos + waiter.leaseNanos();
+        waiter.passedNanos = nowNanos;
+        waiter.dueNanos = nowNanos + leases.grant(waiter.client, waiter.leaseNanos());
         context.mark(Metric.ROOM_PASS);
         answerWithPass(waiter);
         return true;
@@ -400,6 +406,9 @@ public final class WaitingRoom {
     }
 
     private void remove(Visit visit) {
+        if (visit.phase == Phase.RUNNING) {
+            leases.wasted(visit.client, visit.passedNanos);
+        }
         stopRunning(visit);
         for (Claim claim : visit.claims) {
             if (claim.batch == null) {
