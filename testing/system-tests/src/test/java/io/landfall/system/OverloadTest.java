@@ -49,12 +49,13 @@ class OverloadTest {
 
         Await.until("status names the key while it refuses", () -> {
             saturate(lanes);
-            return Command.landfall(
-                            "status",
-                            "--cluster",
-                            String.join(",", cluster.nodes().addresses()))
-                    .out()
-                    .contains("key 'hot' of '" + lanes + "', which is saturated");
+            var status = CompletableFuture.supplyAsync(() -> Command.landfall(
+                    "status", "--cluster", String.join(",", cluster.nodes().addresses())));
+            // A node forgets a refusal after 10 s, and a busy machine may take longer to start the command.
+            while (!status.isDone()) {
+                saturate(lanes);
+            }
+            return status.join().out().contains("key 'hot' of '" + lanes + "', which is saturated");
         });
     }
 
