@@ -55,7 +55,7 @@ No client changed. A run that meets nobody sends what it did before, and its fin
 | A wait that outlasts a request | A quick function runs again. A slow one's finish is sent again | Running all again. A function of 3 s was then away whenever its key came free, and starved |
 | A give-up | Wakes all who wait for its keys, but each only twice | Always, which is quadratic if functions give up for reasons of their own |
 
-A gateway that has not heard of a line may submit a copy of a finish that another has sent to the room. So such a call ends in an error only once that attempt is shut out, as [after a give-up](transact-on-the-gateway.md).
+A gateway that has not heard of a line may submit a copy of a finish that another has sent to the room. So such a run is [submitted as it is](#a-testers-reading) after its wait, and is refused only once that attempt is shut out, as [after a give-up](transact-on-the-gateway.md).
 
 ### How far a pass may follow others
 
@@ -97,3 +97,29 @@ They can go, with `ReaderQueue`, `EarlierTurns` and late attempts, once version 
 - A contended function runs twice, and three times if it waits for over 1.5 s.
 - Functions that cross with readers that queue and give their age do worse than when all queued: 2.6 a second, where those had 5.2.
 - Ranges are not in the room, nor a run's keys beyond the first 128.
+
+## A tester's reading
+
+**The wrong run was reported as committed.** A blind writer that met a line was run again under the same ID, while a copy of its first finish landed through a node that knew no line. No name landed twice.
+But the caller got a commit that was no replay, and whatever its last run had computed was not what had landed. On real nodes, with three finishes in ten sent twice, that was 8 calls of 607. The simulator's checks do not ask which run landed.
+Now only a finish that says `contended` is run again unsubmitted, so all copies agree. Before version 16 that word is ignored, as the earlier build does.
+
+| Commits a second through whole nodes, mixed uses, in three overloads | | | |
+| --- | --- | --- | --- |
+| As it was | 281 | 370 | 282 |
+| Submit the same run after its wait. Its checks are then stale | not run | not run | 196 |
+| And mark `contended` a read without a turn, if the gateway knows of its key's line | 269 | 282 | 258 |
+| **And so for any read without a pass** | 254 | 326 | 271 |
+
+A lookup before the second run would have been cheaper, but misses a copy that arrives later.
+
+**Passes that nobody used kept a key shut.** One HTTP caller said that each run had taken 13 s, and never came back. For 40 s no other `transact` got that key.
+The penalty for a wasted pass went by connection, the room had none, and the next pass could begin before the last was found to have run out. It now goes by tenant, in both places.
+A writer that does submit something every 15 s can still keep a key nearly all the time. A forged lease gains no more than that, and needs the right to write.
+
+**What held.** Five real nodes were killed one by one and restarted with this build, from version 15. The upgrade was finalized, and the room's node was killed and then paused for 6 s.
+All the while 36 callers used nine hot keys, and sent three finishes in ten twice. All 7,772 calls committed, each with its last run, and every counter was right. The median wait was back at 0.4 s within 5 s of the pause.
+
+`OverloadTest`'s one failure had a single spell of refusals and then three minutes of silence in its logs, so one `status` took that long, most likely to rebuild changed sources. A node forgets a refusal after 10 s.
+
+**Not tried:** a secured cluster, whose rights were only read; several regions; a copy that reaches a node which has not yet heard that the upgrade was finalized. That node would submit a run which the others repeat.
