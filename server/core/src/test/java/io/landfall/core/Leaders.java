@@ -68,7 +68,11 @@ final class Leaders {
     }
 
     void call(int group, Message request, Consumer<Message> answer) {
-        ReplyAddress from = new ReplyAddress(0, -1, order++);
+        call(0, group, request, answer);
+    }
+
+    void call(int client, int group, Message request, Consumer<Message> answer) {
+        ReplyAddress from = new ReplyAddress(0, -1, order++, client);
         calls.put(from.call(), answer);
         after(delay(HOP_MILLIS), () -> groups.get(group).runner.receive(from, request));
     }

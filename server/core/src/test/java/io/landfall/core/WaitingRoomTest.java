@@ -205,6 +205,7 @@ class WaitingRoomTest {
                 keys.chars().mapToObj(key -> new WantedKey(1, key, use)).toList();
         int visit = visits.merge(caller, 1, Integer::sum);
         leaders.call(
+                caller, // Each is another tenant, and is not penalized for the passes that others waste.
                 Leaders.LEDGER,
                 new ToLedger.EnterRoom(caller, visit, sinceMicros, isRetry, wanted, leaseMillis, 600_000, waitMillis),
                 answer -> answers.put(caller, (RoomAnswer) answer));
