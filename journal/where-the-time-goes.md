@@ -77,3 +77,33 @@ More credits only lengthened the queue inside, where popular keys then starved. 
 
 So the smaller budget carries the peak, and costs 50 ms at a fifth of it. A budget that falls with the load would have both. A loop's busy share cannot steer it: that was 0.34 to 0.46 at 6,000 with the large budget, and 0.34 to 0.52 at 30,000 with the small one.
 The rate of messages might, and was not tried. With the small budget, the worst spell of both runs came when all nodes flushed their first write buffers together, which took 0.2 to 0.4 cores from machines that had 0.5 idle.
+
+## The second table: convoys by default, at `65a4e47d`
+
+That is after [the ceiling](convoy-ceiling.md), [the takeover](convoy-failover.md) and [gatherings](living-together.md). The hosts were busier and further apart than for the first table, so the two do not compare builds.
+
+| | Five of 8 cores, 30,000 a second: 22 calm seconds | 15 of 8 cores, five gathered marketplaces, 15,000 a second (`930fccdd`) |
+| --- | --- | --- |
+| **Typical booking; its limit** | **21 to 44 in each second; 15** | **20; 9.3** |
+| **Slowest 1%; its limit** | **32 to 81; 32.** Over the whole run **6,357,** with 596 shed | **82; 23** |
+| Bare round trip: median, p99 | 4.2, 17 | 2.8, 14 |
+| A round on each machine: half, 90%, last | 11.8, on one | 6.1, 7.6, 11.8 |
+| An fsync | 2.8, 5.4, 5.4 | 0.8, 1.4, 2.0 |
+| Computing, on the middle machine; on a leader | 0.95; 4.4 | 0.63; up to 3.4 |
+| Sending; taken by the host; idle | 1.0; 1.2; 4.2 | 0.95; 0.9; 4.9 |
+| The disk has a write under way | 70% | 66% |
+| **The machines are mostly** | Waiting, but for the leader | The same |
+| **The last ones were last for** | More work: the leader | Steal, of 3.3 cores |
+
+**A calm second is now about twice the limit. The bad seconds are the problem.**
+
+- In second 46 of that run the leader fell behind. The planner moved the cell to the deputy 1.5 s later, and medians were 0.3 to 6 s for the eight seconds that were left. The first convoy run above failed in second 45, which is about when 1.2 million bookings have been written. We suspect the first flush of the write buffers, as on the small machines, and did not confirm it.
+- In two more runs one machine lost 4.5 cores, and others up to 3.1. A ramp to 90,000 ended spread, and carried about 30,000. A run at 30,000 shed 197,890. It was meant to kill the leader, but its trigger never fired.
+- Gathered, the five marketplaces carried 79,000 of 150,000 a second, which is less than they did spread, in another sitting.
+
+## What stands in the way
+
+**An 8-core leader has too little slack at 30,000 a second on shared hosts.** Its four loops take 100 µs a booking, its busiest runs for 71% of the time and waits for a core for up to 18%, and the tunnel takes a core. A flush or a neighbour then fills it.
+Each remedy of the planner, a move or a spread, costs more seconds than the trouble did. The next steps are less work in the leader's loops, which is at twice [its limit](convoy-ceiling.md#where-the-time-goes), flushes that are spread over time, and a move that is cheap under a backlog.
+
+Not run: 100 and 1,000 machines, since 25 do not carry the load; thirty large ones; an hour at the peak; and any fault on separate machines.
