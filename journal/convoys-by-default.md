@@ -118,3 +118,17 @@ A backup in a bucket was begun at cluster version 15, went on across the upgrade
 Four kinds of idle follower stayed open across the first of those restores. Each was refused, and none skipped.
 
 On six nodes, the leader was drained twice while single groups were stalled. Both drains ended, but the script then failed by a mistake of its own, so neither record was judged.
+
+### A second tester's runs
+
+Each was made once, with two loops, the quick compiler only, no trained cache, and about a hundred transactions a second. So neither eager compiling nor the client's extra streams were tried.
+
+| Run | Result |
+| --- | --- |
+| The leader cut off alone, under a stall, with its deputy, and in each direction; paused; killed with its deputy. 4,451 were fused, and 181 shares discarded | Every promise was kept but `transact-shown` |
+| Nodes of cluster versions 15 and 16 mixed, killed and cut off, and finalized while nodes were killed. 454 were fused | Every promise was kept |
+| Six nodes, one drained while groups were stalled, and then the leader killed twice. Few were fused until five were left | The audit's promises were kept but `transact-shown` |
+
+That promise broke four times, for a cause outside convoys: Java's `tx.check` took a staged value from the reads that come with the waiting room's pass. Such a run never counted. The client now asks the node.
+
+Three earlier tries gave no verdict. In the last, a loop ran for 5 s and waited for a core for 151 s, and the gathered groups moved from one shunned node to the next. Linux shares the CPU among sessions, and `under-load` had all its nodes in one. Each now has its own.
