@@ -33,7 +33,11 @@ import org.jspecify.annotations.Nullable;
 /// dissolved, and that takes clearly worse figures than forming one does.
 final class GatheringPlanner {
     /// A minute, at the usual period.
-    private static final int WEIGHINGS_TO_LAST = 12;
+    private static final int STRETCHES_TO_LAST = 6;
+
+    /// Only a gathering's leader has samples of what fuses. By then it has sent them again, or its deputy has
+    /// sent new ones.
+    private static final int WEIGHINGS_TO_HEAR_ALL = 4;
 
     /// Longer than [CellShape] rests before its second and third tries.
     private static final int WEIGHINGS_SPREAD_FOR_GOOD = 36;
@@ -52,6 +56,12 @@ final class GatheringPlanner {
 
     /// A gathering may fill a cell's disks to this share, which is clearly less than makes groups leave.
     private static final double MOST_DISK_SHARE = 0.35;
+
+    /// A gathering's transactions a second, and how many of those could commit in one round.
+    private static final class Rates {
+        double all;
+        double fusable;
+    }
 
     private final double leastRate;
     private final NodeReports reports;
@@ -145,10 +155,12 @@ final class GatheringPlanner {
     /// Call once a period.
     void weigh(PlacementDraft draft, List<Integer> healthyCells, long nowNanos) {
         List<Use> uses = traffic.uses(nowNanos);
-        boolean hasNewcomers = measure(uses);
+        boolean hasNewcomers = hasNewcomers(uses);
+        Map<Gathering, Rates> rates = measure(uses);
         List<Integer> hosts =
                 healthyCells.stream().filter(cell -> mayHost(draft, cell)).toList();
-        List.copyOf(gatherings).forEach(each -> review(draft, each, hosts));
+        List.copyOf(gatherings).forEach(each -> review(draft, each, rates.getOrDefault(each, new Rates()), hosts));
+        dissolveThoseInVainForAMinute(draft, nowNanos);
         double nearRate =
                 uses.stream().filter(Use::hasNearName).mapToDouble(Use::rate).sum();
         double mostRate =
@@ -167,46 +179,59 @@ final class GatheringPlanner {
         spreadOverCells(draft, hosts);
     }
 
-    /// Returns whether a transaction with a near name has used a collection that is in no gathering.
-    private boolean measure(List<Use> uses) {
-        gatherings.forEach(each -> {
-            each.rate = 0;
-            each.fusableRate = 0;
-        });
-        boolean hasNewcomers = false;
-        for (Use use : uses) {
+    private boolean hasNewcomers(List<Use> uses) {
+        return uses.stream()
+                .filter(Use::hasNearName)
+                .anyMatch(use -> Arrays.stream(use.collections()).anyMatch(id -> !byCollection.containsKey(id)));
+    }
+
+    private Map<Gathering, Rates> measure(List<Use> uses) {
+        Map<Gathering, Rates> rates = new HashMap<>();
+        for (Use use : gatherings.isEmpty() ? List.<Use>of() : uses) {
             Gathering ofTheFirst = byCollection.get(use.collections()[0]);
             boolean isFusable = use.hasNearName();
             for (int collection : use.collections()) {
                 Gathering own = byCollection.get(collection);
                 isFusable &= own != null && own.equals(ofTheFirst);
-                hasNewcomers |= own == null && use.hasNearName();
                 if (own != null) {
-                    own.rate += use.rate() / use.collections().length;
+                    rates.computeIfAbsent(own, _ -> new Rates()).all += use.rate() / use.collections().length;
                 }
             }
             if (isFusable && ofTheFirst != null) {
-                ofTheFirst.fusableRate += use.rate();
+                rates.computeIfAbsent(ofTheFirst, _ -> new Rates()).fusable += use.rate();
             }
         }
-        return hasNewcomers;
+        return rates;
     }
 
     /// One that is idle does no harm, and is there for its next busy hour.
-    private void review(PlacementDraft draft, Gathering each, List<Integer> hosts) {
-        boolean isBusy = each.rate >= leastRate;
-        boolean isInVain = each.fusableRate < LEAST_FUSABLE_SHARE * each.rate
-                || each.rate > OVERLOADED * mostRate(draft, each.cell);
+    private void review(PlacementDraft draft, Gathering each, Rates rates, List<Integer> hosts) {
+        each.rate = rates.all;
         boolean isSpread = each.order.isEmpty() && hosts.contains(each.cell) && each.hasArrived(draft);
         each.weighAgainst(mostRate(draft, each.cell));
-        each.weighingsInVain = isBusy && isInVain ? each.weighingsInVain + 1 : 0;
-        each.weighingsSpread = isBusy && isSpread ? each.weighingsSpread + 1 : 0;
+        each.weighingsInVain = isInVain(draft, each, rates) ? each.weighingsInVain + 1 : 0;
+        each.weighingsSpread = each.rate >= leastRate && isSpread ? each.weighingsSpread + 1 : 0;
         if (each.weighingsSpread >= WEIGHINGS_SPREAD_FOR_GOOD) {
             each.collections.forEach(id -> rateLimits.put(id, CLEARLY_LESS * each.rate));
             dissolve(each);
-        } else if (each.weighingsInVain >= WEIGHINGS_TO_LAST) {
-            dissolve(each);
         }
+    }
+
+    /// The minute is read from the samples, since on busy hosts no term lasts that long.
+    private void dissolveThoseInVainForAMinute(PlacementDraft draft, long nowNanos) {
+        List<Gathering> inVain = new ArrayList<>(gatherings);
+        inVain.removeIf(each -> each.weighingsInVain < WEIGHINGS_TO_HEAR_ALL);
+        for (int stretch = 1; stretch < STRETCHES_TO_LAST && !inVain.isEmpty(); stretch++) {
+            Map<Gathering, Rates> rates = measure(traffic.usesIn(stretch, nowNanos));
+            inVain.removeIf(each -> !isInVain(draft, each, rates.getOrDefault(each, new Rates())));
+        }
+        inVain.forEach(this::dissolve);
+    }
+
+    private boolean isInVain(PlacementDraft draft, Gathering each, Rates rates) {
+        return rates.all >= leastRate
+                && (rates.fusable < LEAST_FUSABLE_SHARE * rates.all
+                        || rates.all > OVERLOADED * mostRate(draft, each.cell));
     }
 
     private boolean isWorthGathering(Community community, double mostRate) {

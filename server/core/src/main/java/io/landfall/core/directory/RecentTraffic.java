@@ -77,6 +77,13 @@ final class RecentTraffic {
         return uses;
     }
 
+    /// With the rates that they stood for then.
+    List<Use> usesIn(int stretch, long nowNanos) {
+        return in(stretch, nowNanos).stream()
+                .flatMap(each -> each.asFresh.stream())
+                .toList();
+    }
+
     /// By stretch and collection: the transactions with near names a second, each shared among its parts.
     double[][] nearRates(int groups, long nowNanos) {
         double[][] rates = new double[STRETCHES][groups];

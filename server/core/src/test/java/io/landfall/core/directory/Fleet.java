@@ -111,7 +111,12 @@ final class Fleet {
 
     /// Of one period's transactions.
     void sample(int node, List<TrafficSample> samples) {
-        scheduler.sampled(node, new ToDirectory.Traffic(0, 1000 * periodSeconds, samples));
+        sample(node, 0, samples);
+    }
+
+    void sample(int node, int periodsAgo, List<TrafficSample> samples) {
+        int millis = 1000 * periodSeconds;
+        scheduler.sampled(node, new ToDirectory.Traffic(periodsAgo * millis, millis, samples));
     }
 
     void startNewTerm() {

@@ -1,24 +1,32 @@
 package io.landfall.core.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.core.directory.Catalog.Group;
+import io.landfall.core.message.ToDirectory;
 import io.landfall.core.message.ToDirectory.Report.Vitals;
+import io.landfall.core.model.TrafficSample;
 import io.landfall.core.wire.ClusterVersion;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// The real decisions against scripted reports.
 class GatheringPlannerTest {
     private static final int SAMPLES_OF_A_MARKET = 400;
     private static final long GIB = 1L << 30;
+
+    /// The latest first.
+    private final List<List<TrafficSample>> sent = new ArrayList<>();
 
     private int loops = 4;
     private boolean leadersAreFull;
@@ -238,6 +246,54 @@ class GatheringPlannerTest {
         assertAtRest();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"other names", "too much load"})
+    void oneThatCeasesToPayIsDissolvedAlthoughNoTermLastsHalfAMinute(String why) {
+        start(10, 2, 50);
+        fleet.runMinutes(4);
+        assertEachHasALeaderOfItsOwn();
+
+        traffic.hasNearNames = !why.equals("other names");
+        perSecond = why.equals("too much load") ? 120_000 : perSecond;
+        runShortTerms(2);
+        assertThat(gatherings()).hasSize(2);
+        runShortTerms(2);
+
+        assertThat(gatherings()).isEmpty();
+    }
+
+    /// Expected to fail: see "An overloaded gathering may never be dissolved" in the known issues.
+    @Test
+    void oneWhoseLeadersAreFullIsDissolvedAlthoughNoTermLastsTwoMinutes() {
+        start(10, 2, 50);
+        fleet.runMinutes(4);
+        assertEachHasALeaderOfItsOwn();
+
+        leadersAreFull = true;
+        for (int term = 0; term < 10; term++) {
+            startNewTermAndSendAgain();
+            fleet.runPeriods(22);
+        }
+
+        assertThatThrownBy(() -> assertThat(gatherings()).isEmpty()).isInstanceOf(AssertionError.class);
+    }
+
+    /// Only a gathering's leader has the samples of what fuses, and those are lost with it.
+    @Test
+    void aNewTermThatAtFirstHearsOnlyOfWhatCannotFuseDissolvesNothing() {
+        start(10, 2, 50);
+        fleet.runMinutes(4);
+        traffic.hasNearNames = false;
+        sent.replaceAll(
+                samples -> traffic.draw(samples.size(), samples.getFirst().weight()));
+        startNewTermAndSendAgain();
+        fleet.runPeriods(2);
+        assertThat(gatherings()).hasSize(2);
+        traffic.hasNearNames = true;
+
+        assertAtRest();
+    }
+
     @Test
     void groupsLeaveACellWhoseDisksArePressed() {
         perSecond = 30_000;
@@ -251,6 +307,21 @@ class GatheringPlannerTest {
         fleet.runMinutes(10);
 
         assertThat(fleet.bytesOn(leader)).isLessThanOrEqualTo(45 * GIB);
+        assertAtRest();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"34, 44, true", "36, 36, false", "34, 47, false"})
+    void oneFormsUpTo35PercentOfTheDisksAndStaysWholeUpTo45(int percentAtFirst, int percentLater, boolean isWhole) {
+        perSecond = 30_000;
+        start(10, 1, 50);
+        fleet.diskBytes = _ -> 100 * GIB;
+        for (int percent : List.of(percentAtFirst, percentLater)) {
+            fleet.bytes = group -> fleet.catalog().isCollection(group.id()) ? percent * GIB / 50 : 0;
+            fleet.runMinutes(6);
+        }
+
+        assertThat(leaders().getFirst() >= 0).isEqualTo(isWhole);
         assertAtRest();
     }
 
@@ -281,7 +352,22 @@ class GatheringPlannerTest {
         int transactions = perSecond * fleet.periodSeconds;
         int samples = Math.min(SAMPLES_OF_A_MARKET * markets, transactions);
         if (samples > 0) {
-            fleet.sample(0, traffic.draw(samples, transactions / samples));
+            sent.addFirst(traffic.draw(samples, transactions / samples));
+            fleet.sample(0, sent.getFirst());
+        }
+    }
+
+    private void runShortTerms(int terms) {
+        for (int term = 0; term < terms; term++) {
+            startNewTermAndSendAgain();
+            fleet.runPeriods(5);
+        }
+    }
+
+    private void startNewTermAndSendAgain() {
+        fleet.startNewTerm();
+        for (int age = 0; age < ToDirectory.Traffic.PERIODS_KEPT; age++) {
+            fleet.sample(0, age, sent.get(age));
         }
     }
 
