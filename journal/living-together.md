@@ -87,7 +87,9 @@ So the planner's limit of 39,000 a second is too hopeful for such hosts. The nex
 
 **On fifteen real machines the first build gathered nothing in 200 s.** It counted a minute of weighings in the directory's memory. The hosts were busy, the directory's node was shunned again and again, and none of its terms lasted a minute of the load.
 Neither the simulator nor the local run had changed that leader. Nodes now keep their samples and send them again to a new leader, and whether a community has lasted is read from the samples alone.
-The reasons to *dissolve* a gathering, or to move one to a new cell, are still counted within a term. So on such hosts those come late.
+A tester found that the minute before *dissolving* one was still counted within a term, so with terms of 25 s it never ended. It is now read from the samples too.
+A term must also see the reason at four weighings of its own: only a gathering's leader has samples of what fuses, so a term that lacks those sees a minute in vain.
+The three minutes of being spread, the rate at which that happened, and the reason to move to a new cell are still kept within a term, and on such hosts may never take effect.
 
 **Every report of a gathered cell made the directory look.** A look at 3,000 groups took 35 to 85 ms of CPU in a scripted cluster, on the loop that also follows a convoy. A gathering's load and steal now wait for the next weighing.
 
