@@ -97,6 +97,17 @@ The three minutes of being spread, the rate at which that happened, and the reas
 
 **Among the simulator's faults only 7 seeds of 60 formed a gathering.** Those seeds now book calmly first, and 33 of 60 did. Their names hash anywhere, so only about one commit in 90 is fused there. `LivingTogetherTest` has the fusing, with a killed leader, a backup and an upgrade.
 
+## What a tester tried
+
+One cluster of ten local nodes took 358,466 confirmed bookings, at 200 to 950 a second, from three marketplaces of six collections. Each wrote its name in two collections. Its client drew the near names itself, over HTTP.
+
+- It was rolled from cluster version 15 under load. Then 80 s of plain names moved no member, and near names formed two gatherings in 59 s.
+- Two nodes were killed during the moves, a collection of each gathering was dropped, and a gathering's leader was killed and replaced. The gatherings stayed. Two that had one preferred node shared it, and went on fusing.
+- With the directory moved every 30 s, one whose names had become plain was dissolved within 95 s, and the others stayed.
+- All ten were killed under load, exported, and imported into five. Every key of the remaining collections was right, as it had been before the export, and so were 299 sampled outcomes.
+
+Backups were taken and verified. A restore, a drain, tokens, a retention and small disks were not tried on processes. `GatheringPlannerTest` has the limits of 35% and 45%.
+
 ## Small machines
 
 The aim was Tidewell at 30,000 a second on 25 and 100 machines of two cores, with a p50 of 50 ms. **It is missed, and nothing here gained anything.**
