@@ -57,3 +57,19 @@ The record is written after the call, on a thread of its own, so a full or stall
 ## Checks
 
 `UndoSimulationTest` undoes random transactions through the simulator's faults, while rivals write the same keys and the command is killed. It then replays what was sent without the undone ones, and compares the keys.
+
+## What a tester tried
+
+Five secured nodes ran with convoys, and a backup followed them into SeaweedFS. Six clients made 37,635 bookings on the job's counters and collections.
+A tenant's token undid 120 transactions of puts, ranges, adds, expiries and reservations, half of them named by UUIDs. A node and the command were killed after ten, and two commands then ran at once.
+Each was undone once, every balance was exact, and `audit` listed every booking. A copy of 60,000 keys was killed at 26,000, and came out whole. `--backup` found a pruned value in the bucket, and refused one that had an expiry.
+
+| Found | What became of it |
+| --- | --- |
+| An undo loaded its old values, and then read the later changes, which may take minutes. The erasure of a key that the job had deleted writes nothing, so no check noticed one in between, and the value came back | It loads them last. One round trip is still open, and is a known issue. To close it, every erasure would have to take a revision |
+| A copy had erased values, though the backup had gone past the erasure. An erasure that rewrites a chain's anchor ends that chain before its entry in the feed, and the next chain's feed begins after it. That is usual for a quiet collection | Open. The command and the manual now say to erase the copy too. The next chain would have to take up the feed where the last one stopped |
+| A second run of `restore --collection` counted keys as restored that had been deleted from the copy, since their batch had landed | It counts the keys, and fails |
+| After a drop and a create, a refusal blamed the retention, though changes were kept for ever | It names the drop too |
+
+By reading, the new bit costs no byte: the flags go from 2 to 6 and the end mark from 0 to 1, each in one byte. Only an answer with `detail` grows, by 9 bytes for each change between nodes. That was not measured.
+Not tried on real processes: partials, and an upgrade. Once, on a machine with a load average of 190, `undo --label` got no answer from any node in its time. That is unexplained, and the next run answered.

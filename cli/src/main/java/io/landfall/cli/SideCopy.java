@@ -32,11 +32,20 @@ final class SideCopy {
                 "Loading '%s' as it was at %s. If this is interrupted, run it again with --cut %d.%n",
                 name, plan.point(), plan.point().cut());
         Importer importer = new Importer(landfall, deadline, false, into, counts.keys());
-        var _ = source.forEach(importer.into(into, digest)::add);
+        Importer.Target target = importer.into(into, digest);
+        var _ = source.forEach(target::add);
         importer.finish();
         if (landfall.listCollections().stream().noneMatch(each -> each.getId() == created.getId())) {
             throw new IllegalStateException(into + " was dropped meanwhile. Drop it, and run the same command again");
         }
+        // A batch lands only once, even if its keys have been deleted since.
+        if (target.loadedEarlier > 0 && landfall.scan(into, "").count() < counts.keys()) {
+            throw new IllegalStateException(
+                    into + " lacks keys that an earlier run had loaded. Drop it, or give --into a new name");
+        }
+        System.err.printf(
+                "If keys of '%s' have been erased since that cut, erase them from '%s' too. The backup may not know of it.%n",
+                name, into);
         return String.format(
                         Locale.ROOT,
                         "Restored '%s' at %s into '%s': %,d keys, none of which expires.",

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.api.Answer;
+import io.landfall.api.Call;
 import io.landfall.api.Entry;
 import io.landfall.api.Outcome;
 import io.landfall.backup.BackedUpValues;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -210,6 +212,48 @@ class UndoTest {
         assertThat(copy(folder, new Target.AtCut(cut), "a")).isEqualTo(Map.of("kept", "x"));
     }
 
+    /// Reading the later changes may take minutes, and the erasure of a key that is absent is not among them.
+    @Test
+    void norDoesOneThatIsErasedWhileTheUndoReads() {
+        List<String> verdicts =
+                undoADeleteAndEraseBefore(call -> call.getRead().getCollection().equals("b"));
+
+        assertThat(keys("b")).isEmpty();
+        assertThat(verdicts).singleElement().asString().contains("has been erased");
+    }
+
+    /// See "An undo that runs beside an erasure" among the known issues.
+    @Test
+    void knownIssueButOneDoesThatIsErasedJustBeforeTheUndoIsSent() {
+        var _ = undoADeleteAndEraseBefore(Call.Builder::hasSubmit);
+
+        assertThatThrownBy(() -> assertThat(keys("b")).isEmpty()).hasMessageContaining("private");
+    }
+
+    private List<String> undoADeleteAndEraseBefore(Predicate<Call.Builder> moment) {
+        commit("before", b(put("shipper/17", "private")));
+        commit("job", a(add("n", 1)), b(delete("shipper/17")));
+        calls.beforeCall = call -> {
+            if (moment.test(call)) {
+                calls.beforeCall = _ -> {};
+                scene.erase("b", "shipper/");
+            }
+        };
+        return applied("job");
+    }
+
+    /// See "A copy of a collection can have erased keys" among the known issues.
+    @Test
+    void knownIssueACopyMissesAnErasureThatMadeTheBackupBeginAnew(@TempDir Path folder) throws IOException {
+        commit("before", a(put("shipper/17", "private")));
+        long cut = scene.backUp(folder);
+        scene.erase("a", "shipper/");
+        scene.backUp(folder);
+
+        Map<String, String> copy = copy(folder, new Target.AtCut(cut), "a");
+        assertThatThrownBy(() -> assertThat(copy).isEmpty()).hasMessageContaining("private");
+    }
+
     @Test
     void aDroppedCollectionRefusesItEvenOnceItsNameIsInUseAgain() {
         commit("job", a(put("k", "x")), b(add("n", 1)));
@@ -218,7 +262,7 @@ class UndoTest {
 
         scene.access.create("a");
         commit("again", a(put("k", "x")));
-        assertThat(undo("job")).singleElement().asString().containsPattern("cannot be read|dropped");
+        assertThat(undo("job")).singleElement().asString().contains("dropped");
         assertThat(scene.counter("b")).isEqualTo(1);
     }
 

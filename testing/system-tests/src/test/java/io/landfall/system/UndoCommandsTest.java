@@ -158,6 +158,8 @@ class UndoCommandsTest {
         }
         assertThat(admin.read("prices-before", "free").getInt()).isEqualTo(8);
         assertThat(admin.read("prices-before", "hold").hasExpiry()).isFalse();
+        commit(admin, new Draft().delete("prices-before", "price/3").build("deleted-from-the-copy"));
+        assertThat(restore("prices", "prices-before").error()).contains("lacks keys");
         assertThat(restore("prices", "prices").error()).contains("no part of this copy");
         assertThat(restore("unknown", "other").error()).contains("no collection 'unknown'");
         assertThat(admin.read("prices", "price/1").getText()).isEqualTo("wrong");

@@ -108,7 +108,9 @@ record Landing(List<Outcome> outcomes, Map<Key, Written> writes) {
                             .build())
                     .getChangesList();
         } catch (Refusal gone) {
-            throw new Refusal("its change of " + collection + " cannot be read: " + gone.why());
+            // A collection that is created again calls the changes of the one before it pruned.
+            throw new Refusal("its change of " + collection + " cannot be read. The collection may have been dropped"
+                    + " or restored since. The cluster says: " + gone.why());
         }
         if (page.isEmpty()
                 || page.getFirst().getRevision() != part.getRevision()

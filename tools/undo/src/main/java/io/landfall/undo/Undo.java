@@ -205,10 +205,10 @@ public final class Undo {
 
     private record Attempt(Outcome outcome, List<Reversal> reversals) {}
 
-    /// It loads the old values again, since an erasure may have taken them after the plan.
+    /// It loads the old values again, and last, since no check notices the erasure of a key that is absent.
     private Attempt attempt(Landing planned, String id, boolean takesTurns) {
+        Map<String, ReadResponse> reads = read(planned, takesTurns);
         Landing landing = Landing.load(cluster, clusterId, planned.outcomes());
-        Map<String, ReadResponse> reads = read(landing, takesTurns);
         List<Reversal> reversals = reverse(landing, entriesOf(reads), later::of);
         Transaction undo = transaction(
                 id,
