@@ -3,12 +3,13 @@
 import contextlib
 import shutil
 import signal
+import subprocess
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from local.direct import NODES, Faults, Nodes, call, cut
+from local.direct import NODES, RECOVERY_SECONDS, Faults, Nodes, call, cut
 
 COUNTERS = ("fused", "unfused", "convoy", "convoy_late", "share_discarded", "convoy_inherited")
 FUSED_IN_HALF_A_SECOND = 25
@@ -31,7 +32,12 @@ class ConvoyFaults(Faults):
         "pause_followers",
         "stall_and_roll_back_leader",
         "kill_followers",
+        "cut_off_leader",
+        "cut_off_leader_then_deputy",
+        "mute_leader",
+        "stall_and_deafen_leader",
     )
+    WITH_A_SPARE_NODE = ("stall_and_drain",)
 
     def __init__(self, nodes: Nodes, seed: int) -> None:
         super().__init__(nodes, seed)
@@ -148,11 +154,61 @@ class ConvoyFaults(Faults):
     def stall_and_cut_off_leader(self) -> None:
         leader = self.fusing_leader()
         self.stall(leader)
-        side = [leader, *self.followers(leader, self.random.choice([0, 1]))]
+        with self.separated(leader, *self.followers(leader, self.random.choice([0, 1]))):
+            self.linger()
+
+    @contextlib.contextmanager
+    def separated(self, *side: int) -> Iterator[None]:
         with self.injected({node: cut(peer for peer in NODES if (peer in side) != (node in side)) for node in NODES}):
             start = time.time()
-            self.linger()
+            yield
             self.notes.append({"no_majority": side, "why": "cut off", "start": start, "end": time.time()})
+
+    def cut_off_leader(self) -> None:
+        with self.separated(self.fusing_leader()):
+            self.linger()
+
+    def cut_off_leader_then_deputy(self) -> None:
+        """The two reach each other again, and each has shares that the other three may lack."""
+        leader = self.fusing_leader()
+        with self.separated(leader):
+            time.sleep(self.random.uniform(0.3, 2.5))
+            statuses = self.statuses()
+            deputy = max(statuses.keys() - {leader}, key=lambda node: statuses[node].get("groupsLed", 0))
+            with self.separated(leader, deputy):
+                self.linger()
+
+    def mute_leader(self) -> None:
+        """Only one follower still gets its shares."""
+        leader = self.fusing_leader()
+        with self.injected({leader: cut(self.followers(leader, len(NODES) - 2))}):
+            self.linger()
+
+    def stall_and_deafen_leader(self) -> None:
+        """All but one of its groups' shares are stored, and it never hears of that."""
+        leader = self.fusing_leader()
+        with self.injected({leader: self.stall(leader), **{node: cut([leader]) for node in NODES if node != leader}}):
+            self.linger()
+
+    def stall_and_drain(self) -> None:
+        """The last node leaves for good, while groups are stalled on every node in turn."""
+        if len(NODES) == 5:
+            return
+        self.fusing_leader()
+        leaver = NODES[-1]
+        drain = [self.nodes.landfall, "drain", str(leaver), "--cluster", self.nodes.addresses]
+        deadline = time.time() + 2 * RECOVERY_SECONDS
+        with subprocess.Popen(drain, stdout=subprocess.DEVNULL) as draining:
+            while draining.poll() is None and time.time() < deadline:
+                leaders = [node for node, status in self.statuses().items() if status.get("groupsLed", 0) > 3]
+                with contextlib.suppress(OSError, IndexError):  # It may have left, or handed its groups over.
+                    with self.injected({(node := self.random.choice(leaders)): self.stall(node)}):
+                        time.sleep(1)
+            draining.kill()
+        if draining.returncode:
+            raise RuntimeError("The drain failed.")
+        self.nodes.lose_power(leaver)
+        NODES.remove(leaver)
 
     def stall_and_empty_leader(self) -> None:
         leader = self.fusing_leader()

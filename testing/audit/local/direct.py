@@ -16,7 +16,7 @@ from pathlib import Path
 
 from local.mishaps import mishaps_in
 
-NODES = range(int(os.environ.get("NODE_COUNT", "5")))
+NODES = list(range(int(os.environ.get("NODE_COUNT", "5"))))  # A drain shortens it.
 BASE_PORT = int(os.environ.get("BASE_PORT", "17000"))
 RECOVERY_SECONDS = 120
 
