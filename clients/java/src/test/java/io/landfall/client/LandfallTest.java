@@ -411,6 +411,23 @@ class LandfallTest {
     }
 
     @Test
+    void aCheckDoesNotTakeAStagedValueThatCameWithAgain() {
+        Again.Builder again = Again.newBuilder().setAttempt(1);
+        var fresh = again.addReadsBuilder().setCollection("c").getResponseBuilder();
+        fresh.addEntriesBuilder().setKey("k").setRevision(Long.MAX_VALUE).setProvisional(true);
+        node(call -> call.hasRead()
+                ? read(call)
+                : calls().size() == 2 ? Answer.newBuilder().setAgain(again) : outcome("b", COMMITTED));
+        nodes.get(0).walks = false;
+        List<Long> shown = new ArrayList<>();
+        connect().transact("b", tx -> {
+            shown.add(tx.check("c", "k").getRevision());
+            tx.put("c", "k", 1);
+        });
+        assertThat(shown).containsExactly(7L, 7L);
+    }
+
+    @Test
     void aFinishThatIsRefusedUnreadIsStillToldWhatAnEarlierCallLanded() {
         node(call -> call.getTransact().getEnding() == Finish.Ending.RETURNED
                 ? failure(Code.INVALID_ARGUMENT)
