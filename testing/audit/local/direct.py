@@ -32,9 +32,11 @@ class Nodes:
     def start(self, *nodes):
         for node in nodes:
             with open(self.folder / f"{node}.log", "a") as log:
+                # Linux shares the CPU among sessions, so on a busy machine nodes in one session would starve.
                 self.processes[node] = subprocess.Popen(
                     [random.choice(self.builds), "node", "--data", self.data(node), "--api", address(node),
-                     "--machine", f"m{node}", "--test-faults", *self.options], stdout=log, stderr=log)
+                     "--machine", f"m{node}", "--test-faults", *self.options], stdout=log, stderr=log,
+                    start_new_session=True)
 
     def secure(self) -> None:
         """Every command and load takes its credentials from the environment."""
