@@ -49,6 +49,7 @@ class LateCommitTest {
     }
 
     private final World world = new World(1);
+    private boolean convoys;
     private final List<Outcome> outcomes = new ArrayList<>();
 
     @SuppressWarnings("NullAway.Init")
@@ -141,6 +142,13 @@ class LateCommitTest {
         assertThat(afterCommitsAreLost(stagingMillis, 9_950)).isEqualTo(Outcome.Kind.COMMITTED);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 9950, COMMITTED", "2400, 9950, COMMITTED", "0, 11600, PARTIAL"})
+    void theHoldIsTheSameWithGatheredLeaders(int stagingMillis, int lostMillis, Outcome.Kind expected) {
+        convoys = true;
+        assertThat(afterCommitsAreLost(stagingMillis, lostMillis)).isEqualTo(expected);
+    }
+
     @Test
     void aCommitThatIsLostForLongerLetsTheRivalIn() {
         assertThat(afterCommitsAreLost(0, 11_600)).isEqualTo(Outcome.Kind.PARTIAL);
@@ -200,6 +208,13 @@ class LateCommitTest {
         assertThat(count("revoked")).isZero();
         world.runFor(Duration.ofMillis(promisedMillis).minusSeconds(9).plus(A_MOMENT)); // for the counter to show it
         assertThat(count("revoked")).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NONE, 11500", "SLOW_STAGING, 15500", "NEW_COORDINATOR, 15500"})
+    void norDoesItWithGatheredLeaders(Delay delay, int promisedMillis) {
+        convoys = true;
+        aRivalWaitsForAHoldNoLongerThanIsPromised(delay, promisedMillis);
     }
 
     /// The shard's leadership is due back home about 3 s after it left. A collection that has not answered for 2 s
@@ -278,7 +293,7 @@ class LateCommitTest {
     }
 
     private void form(int nodes, boolean relayed) {
-        NodeSettings usual = NodeSettings.defaults().withConvoys(false);
+        NodeSettings usual = NodeSettings.defaults().withConvoys(convoys);
         NodeSettings settings = relayed ? usual.withRelaying(RelaySettings.alwaysAbove(0)) : usual;
         Plan plan = new Plan(
                 nodes, 1, COLLECTIONS, 0, 0, 0, List.of(), Duration.ZERO, Duration.ZERO, 1 << 20, settings, false);
@@ -287,10 +302,11 @@ class LateCommitTest {
         cluster.members().forEach(Host::start);
         COLLECTIONS.forEach(new SimulatedWorkload(world, plan, calls)::create);
         world.runFor(Duration.ofSeconds(20));
+        assertThat(count("convoy") > 0).isEqualTo(convoys);
         // In a large cluster, one that the coordinator knows nothing of at first hand.
         List<Integer> ledger = group(SHARD).getVotersList();
         lanes = COLLECTIONS.stream()
-                .filter(name -> !leaderOf(name).equals(leaderOf(SHARD)))
+                .filter(name -> convoys || !leaderOf(name).equals(leaderOf(SHARD)))
                 .filter(name ->
                         nodes == 5 || group(name).getVotersList().stream().noneMatch(ledger::contains))
                 .findFirst()

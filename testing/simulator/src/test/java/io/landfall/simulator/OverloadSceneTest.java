@@ -29,7 +29,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Nodes whose messages take time are offered more than they can do, by callers with no window, no pings and a
 /// deadline of 10 s. All times are simulated.
@@ -210,14 +212,14 @@ class OverloadSceneTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"BLIND", "CLAIMS_TO_HAVE_BEGUN"})
-    void aModestTenantIsServedBesideOneThatFloods(Kind kind) {
-        assertThat(modestWaitBeside(kind)).isLessThan(Duration.ofSeconds(1));
+    @CsvSource({"BLIND, false", "CLAIMS_TO_HAVE_BEGUN, false", "BLIND, true"})
+    void aModestTenantIsServedBesideOneThatFloods(Kind kind, boolean convoys) {
+        assertThat(modestWaitBeside(kind, convoys)).isLessThan(Duration.ofSeconds(1));
     }
 
     /// Requires that all its bookings commit, and that the cluster stays near its ceiling.
-    private Duration modestWaitBeside(Kind kind) {
-        start();
+    private Duration modestWaitBeside(Kind kind, boolean convoys) {
+        start(convoys);
         Traffic greedy = new Traffic("greedy", kind, () -> anyThreeOf(COLLECTIONS));
         Traffic modest = new Traffic("modest", Kind.READ_FIRST, () -> anyThreeOf(COLLECTIONS));
         Ceiling ceiling = ceilingOf(greedy);
@@ -253,13 +255,15 @@ class OverloadSceneTest {
     }
 
     /// Ten seconds of those calls are several times all the nodes' credits.
-    @Test
-    void callsThatWaitForACollectionWhichCannotCommitShutNoOthersOut() {
-        start();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void callsThatWaitForACollectionWhichCannotCommitShutNoOthersOut(boolean convoys) {
+        start(convoys);
         Traffic sound = new Traffic("app", Kind.BLIND, () -> anyThreeOf(COLLECTIONS.subList(1, 10)));
         Traffic parked = new Traffic("app", Kind.BLIND, () -> List.of("c0"));
-        Ceiling ceiling = ceilingOf(sound);
+        // Nothing is fused under this stall, so it comes before the ceiling is measured.
         scene.setFaults("stalls { collection: 'c0' step: PEND }");
+        Ceiling ceiling = ceilingOf(sound);
 
         long sinceNanos = now();
         parked.offer(ceiling.perSecond / 2, 10);

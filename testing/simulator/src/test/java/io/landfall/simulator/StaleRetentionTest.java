@@ -19,31 +19,28 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// All times are simulated.
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class StaleRetentionTest {
     private static final Duration A_WHILE = Duration.ofSeconds(20);
     private static final List<String> COLLECTIONS = List.of("a", "b");
 
     private final World world = new World(1);
-    private final Plan plan = new Plan(
-            5,
-            5,
-            COLLECTIONS,
-            0,
-            0,
-            0,
-            List.of(),
-            Duration.ZERO,
-            Duration.ZERO,
-            1 << 20,
-            NodeSettings.defaults().withConvoys(false),
-            true);
-    private final SimulatedCluster cluster = new SimulatedCluster(world, plan);
-    private final Calls calls =
-            new Calls(world, cluster, new Diary(world, History.builder(Conditions.ANY_FAULTS), null));
+    private final Plan plan;
+    private final SimulatedCluster cluster;
+    private final Calls calls;
+
+    StaleRetentionTest(boolean convoys) {
+        NodeSettings settings = NodeSettings.defaults().withConvoys(convoys);
+        plan = new Plan(5, 5, COLLECTIONS, 0, 0, 0, List.of(), Duration.ZERO, Duration.ZERO, 1 << 20, settings, true);
+        cluster = new SimulatedCluster(world, plan);
+        calls = new Calls(world, cluster, new Diary(world, History.builder(Conditions.ANY_FAULTS), null));
+    }
 
     @Test
     void aLeaderThatCannotHearTheDirectoryDoesNotPruneByTheRetentionThatItLastHeard() {
@@ -69,7 +66,10 @@ class StaleRetentionTest {
         }
         world.runFor(A_WHILE);
 
-        assertThat(leaderOf(collection)).isEqualTo(leader);
+        // The directory moves gathered leaders off a node that it cannot hear.
+        if (!plan.settings().protocol().convoys()) {
+            assertThat(leaderOf(collection)).isEqualTo(leader);
+        }
         Answer kept = ask(
                 leader, Call.newBuilder().setChanges(ChangesRequest.newBuilder().setCollection(collection)));
         assertThat(kept.getChanges().getChangesList()).as("%s", kept).isNotEmpty();

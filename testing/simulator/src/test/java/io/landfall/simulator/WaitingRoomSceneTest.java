@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// Functions on hot keys, through whole nodes that are 5 ms apart. With spread leaders, one key serves about 45 a
@@ -85,9 +86,10 @@ class WaitingRoomSceneTest {
     }
 
     /// One at a time, the last of these would be told after two seconds.
-    @Test
-    void aKeyThatSellsOutAnswersItsWholeLineAtOnce() {
-        start();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aKeyThatSellsOutAnswersItsWholeLineAtOnce(boolean convoys) {
+        start(convoys);
         scene.commit(Scene.part("a", Scene.put("stock", 3, "")));
 
         IntStream.range(0, 80).forEach(_ -> functions.start(new Function(new Step("a", "stock", TAKE))));
@@ -100,9 +102,9 @@ class WaitingRoomSceneTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 100_000})
-    void noCallOfABurstWaitsMuchOverTwoSeconds(int gapNanos) {
-        start();
+    @CsvSource({"0, false", "100000, false", "0, true", "100000, true"})
+    void noCallOfABurstWaitsMuchOverTwoSeconds(int gapNanos, boolean convoys) {
+        start(convoys);
         for (int i = 0; i < 100; i++) {
             scene.world.after((long) i * gapNanos, () -> functions.start(new Function(HOT).taking(40)));
         }
@@ -118,9 +120,9 @@ class WaitingRoomSceneTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {500, 12_000})
-    void aSlowFunctionCommitsInItsSecondRunBesideWritersThatNeverPause(int millis) {
-        start();
+    @CsvSource({"500, false", "12000, false", "500, true", "12000, true"})
+    void aSlowFunctionCommitsInItsSecondRunBesideWritersThatNeverPause(int millis, boolean convoys) {
+        start(convoys);
         functions.offer(5, 2.0 * millis / 1000 + 2, () -> new Function(new Step("a", "hot", ADD)));
         scene.pass(1);
         Booking slow = functions.start(new Function(HOT).taking(millis));
@@ -132,9 +134,10 @@ class WaitingRoomSceneTest {
         assertThat(functions.all).extracting(each -> each.end).isSubsetOf(End.COMMITTED, End.SATURATED);
     }
 
-    @Test
-    void aSlowFunctionThatReadsSeveralHotKeysAndGivesUpGetsItsVerdict() {
-        start();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSlowFunctionThatReadsSeveralHotKeysAndGivesUpGetsItsVerdict(boolean convoys) {
+        start(convoys);
         functions.offer(20, 5, () -> new Function(new Step("a", "hot", ADD)));
         scene.pass(1);
         Booking slow = functions.start(new Function(HOT, new Step("b", "stock", TAKE)).taking(500));
@@ -144,9 +147,10 @@ class WaitingRoomSceneTest {
         assertThat(slow.runs).isEqualTo(2);
     }
 
-    @Test
-    void aLineIsBackToItsUsualWaitsSoonAfterEveryNodeHasPaused() {
-        start();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLineIsBackToItsUsualWaitsSoonAfterEveryNodeHasPaused(boolean convoys) {
+        start(convoys);
         functions.offer(45, 9, () -> popular(INCREMENT));
         scene.pass(2);
         List<Host> hosts = scene.cluster.running();
@@ -161,9 +165,10 @@ class WaitingRoomSceneTest {
                 .allMatch(each -> each.end == End.COMMITTED && each.tookMillis() < 500);
     }
 
-    @Test
-    void thoseWhoWaitGoOnWhenTheRoomIsLostAgainAndAgain() {
-        start();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void thoseWhoWaitGoOnWhenTheRoomIsLostAgainAndAgain(boolean convoys) {
+        start(convoys);
         functions.offer(100, 3, () -> popular(INCREMENT));
         for (int i = 0; i < 3; i++) {
             scene.pass(1);
@@ -174,9 +179,10 @@ class WaitingRoomSceneTest {
         assertThat(functions.all).extracting(each -> each.end).containsOnly(End.COMMITTED);
     }
 
-    @Test
-    void namesOfOtherShardsQueueAtTheirKeyWhileTheRoomsShardHasNoLeader() {
-        start();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void namesOfOtherShardsQueueAtTheirKeyWhileTheRoomsShardHasNoLeader(boolean convoys) {
+        start(convoys);
         for (int from = 0; from < 5; from++) {
             for (int to = 0; to < 5; to++) {
                 scene.world.wires().mute(WaitingRoom.SHARD, from, to);
@@ -267,7 +273,15 @@ class WaitingRoomSceneTest {
     }
 
     private void start() {
-        start(new Scene(Plans.idle(3, COLLECTIONS).withConvoys(false)));
+        start(false);
+    }
+
+    private void start(boolean convoys) {
+        start(new Scene(Plans.idle(3, COLLECTIONS).withConvoys(convoys)));
+        if (convoys) {
+            scene.pass(30);
+            assertThat(scene.count("convoy")).isPositive();
+        }
     }
 
     private void start(Scene idle) {
