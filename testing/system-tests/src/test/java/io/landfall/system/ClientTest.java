@@ -101,8 +101,11 @@ class ClientTest {
     @CsvSource({"ALWAYS, PER_KEY", "ON_RETRY, PER_KEY", "NEVER, PER_KEY", "ALWAYS, WHOLE_COLLECTION"})
     void rivalsLoseNoUpdateAndSellExactlyTheStock(Settings.Turns turns, Settings.Checks checks) {
         landfall.transact(unique("stock"), tx -> tx.put(first, "stock", 20));
-        Settings settings =
-                Settings.defaults().withTurns(turns).withChecks(checks).withDeadline(Await.LIMIT);
+        Settings settings = Settings.defaults()
+                .withTurns(turns)
+                .withChecks(checks)
+                .withDeadline(Await.LIMIT)
+                .withPatience(Await.LIMIT);
         try (Landfall rivals = Landfall.connect(cluster.addresses(), settings)) {
             List<Outcome> outcomes = inParallel(30, () -> rivals.transact(unique("buy"), this::buy)).stream()
                     .map(CompletableFuture::join)
