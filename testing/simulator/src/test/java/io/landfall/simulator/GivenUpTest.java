@@ -227,6 +227,8 @@ class GivenUpTest {
         scene.setFaults("");
         for (int steps = 0; scene.count("convoy") == before; steps++) {
             assertThat(steps).isLessThan(5_000);
+            // The polled status may be older than a whole look.
+            scene.cluster.running().forEach(Host::refreshStatus);
             scene.pass(0.002);
         }
     }
