@@ -107,3 +107,33 @@ That is after [the ceiling](convoy-ceiling.md), [the takeover](convoy-failover.m
 Each remedy of the planner, a move or a spread, costs more seconds than the trouble did. The next steps are less work in the leader's loops, which is at twice [its limit](convoy-ceiling.md#where-the-time-goes), flushes that are spread over time, and a move that is cheap under a backlog.
 
 Not run: 100 and 1,000 machines, since 25 do not carry the load; thirty large ones; an hour at the peak; and any fault on separate machines.
+
+## The default against two rounds, on the same machines
+
+**The question.** The tables above come from different hosts. On five shared 8-core machines at 30,000 a second, is the default worse than `--no-convoys` when the two take turns?
+
+One sitting at `65a4e47d`, in turn, for 60 s of which 40 counted. Every answer was right.
+
+| | p50 | p99 | Shed | Most steal |
+| --- | --- | --- | --- | --- |
+| `--no-convoys` | 63, 45, 45 | 263, 146, 168 | 316, 0, 23 | 3.3, 1.9, 1.6 |
+| The default | 118, 31, 62 | **Never served,** 204, **never served** | **66,831,** 0, **34,727** | 1.6, 0.9, 2.1 |
+
+**Yes, it is worse.** While the convoy holds, its median is about half of two rounds'. But in two runs of three it fell behind for about 18 s, from seconds 34 and 16, and two rounds never did. The second of those is too early for the first flush, so that is not the only trigger.
+Neither way met a p99 of 100 on these hosts. The default stays for now, because any change of the planner needs all the seeds and fault tests again. The known issues say when to turn it off.
+The smallest remedy may be not to gather a cell over several machines while its load would take over half of the leader.
+
+## One machine, in turn with 0.2.0
+
+Three runs each on 32 cores, at `465ac733`, with the commands in [the figures](../docs/performance.md#one-machine). The host was busy.
+
+| Rate | Build | p50 | p99 | Shed | Steal |
+| --- | --- | --- | --- | --- | --- |
+| 30,000 | `df18e467` | 27, 22, 41 | 82, 43, 152 | 0 | 2.3, 1.2, 5.1 |
+| | New | 11, 8.2, 21 | 76, 61, 67 | 0 | 3.7, 0.8, 5.5 |
+| 60,000 | `df18e467` | 31, 138, 28 | 101, never, 82 | 0, 171,607, 0 | 1.3, 4.4, 0.3 |
+| | New | 19, 21, 14 | 68, 107, 88 | 0 | 0.3, 2.7, 0.5 |
+| 100,000, in memory | New | Never, 1,550, 85 | Never | 957,602, 698,732, 328,306 | 7.5, 6.1, 0.1 |
+
+**The [single runs](convoy-ceiling.md) of 6.3 and 32 at 60,000, and of 15 and 44 at 100,000, did not come back,** even in the runs with little steal. Those were of a trial build, before the waiting room, labels and early compiling were all in it.
+Whether the code or the host made the difference is not known. Timing the two builds in turn would tell.
