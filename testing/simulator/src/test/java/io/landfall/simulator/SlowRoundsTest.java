@@ -63,10 +63,20 @@ class SlowRoundsTest {
         assertThat(percentile(99, millis)).isLessThan(WORST_PLACEMENT_MILLIS + ALLOWANCE_MILLIS);
     }
 
+    /// One run's median varies by 200 ms with the seed, so each is compared with its own seed at the usual depth.
     @Test
     void withOneRoundInFlightItCostsMore() {
-        assertThat(percentile(50, insertMillis(1, 1, FAR, _ -> {})))
-                .isGreaterThan(WORST_PLACEMENT_MILLIS + ALLOWANCE_MILLIS);
+        List<Long> ofTwelveRuns = new ArrayList<>();
+        for (int seed = 1; seed <= 12; seed++) {
+            List<Long> millis = insertMillis(seed, 1, FAR, _ -> {});
+            long overlapping = percentile(50, insertMillis(seed, DEPTH, FAR, _ -> {}));
+            assertThat(percentile(50, millis))
+                    .as("seed %d pays for at least one more round", seed)
+                    .isGreaterThan(overlapping + 2 * FAR.toMillis());
+            ofTwelveRuns.addAll(millis);
+        }
+        Collections.sort(ofTwelveRuns);
+        assertThat(percentile(50, ofTwelveRuns)).isGreaterThan(WORST_PLACEMENT_MILLIS + ALLOWANCE_MILLIS);
     }
 
     /// With two nodes down, every commit needs the leader's own disk, and here that always has a write outstanding.
