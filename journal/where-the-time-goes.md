@@ -137,3 +137,9 @@ Three runs each on 32 cores, at `465ac733`, with the commands in [the figures](.
 
 **The [single runs](convoy-ceiling.md) of 6.3 and 32 at 60,000, and of 15 and 44 at 100,000, did not come back,** even in the runs with little steal. Those were of a trial build, before the waiting room, labels and early compiling were all in it.
 Whether the code or the host made the difference is not known. Timing the two builds in turn would tell.
+
+## Why an 8-core leader falls behind
+
+**The questions,** for five 8-core machines and three generators, since one machine has neither a leader that is small nor a network that costs CPU.
+When the default falls behind at 30,000 a second, is it the leader, or the planner's move or spread? Which policy is then no worse than two rounds, in turn on the same machines?
+And with that policy, what do a killed leader and a lost zone cost at that rate, and is every answer still right?
