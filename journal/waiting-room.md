@@ -122,4 +122,10 @@ All the while 36 callers used nine hot keys, and sent three finishes in ten twic
 
 `OverloadTest`'s one failure had a single spell of refusals and then three minutes of silence in its logs, so one `status` took that long, most likely to rebuild changed sources. A node forgets a refusal after 10 s.
 
-**Not tried:** a secured cluster, whose rights were only read; several regions; a copy that reaches a node which has not yet heard that the upgrade was finalized. That node would submit a run which the others repeat.
+**Not tried:** a secured cluster, whose rights were only read; several regions.
+
+**A node that had not yet heard of version 16 submitted a run that the others repeated.** A later tester showed that in the simulator (`CopiesOfAFinishTest`). The node now goes by its pin, and not by its catalog.
+This build marks a read only once version 16 is in force, and every node has pinned it by then. So all copies of such a finish agree.
+
+One case is left, since the earlier build's mark looks the same. That build answers a call's read, and one copy of the finish is submitted. The caller hears nothing while that node restarts with this build and the upgrade is finalized, and only then sends its next copy.
+All that must fit in the call's deadline, which is 30 s by default. The name still lands once, and its outcome's `result` is true. Closing it takes a second mark in the API and in every client.

@@ -72,7 +72,7 @@ public final class FinishedRun {
         this.finish = finish;
         state = checkedState(finish);
         // A build without the room marks any read that had to wait, and submits that run.
-        wasTurnedAway = room.exists() && wasTurnedAway(finish, state);
+        wasTurnedAway = room.mayExist() && wasTurnedAway(finish, state);
         steps = new Steps(cluster, clocks, startNanos, deadlineMillis, answer -> answer(answer, client));
         state.sinceMicros = state.sinceMicros(finish.getRun(), clocks.nowMicros() - steps.spentNanos() / 1_000);
         walk = new NameWalk(steps, state, finish);

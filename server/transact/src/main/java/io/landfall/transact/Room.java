@@ -78,6 +78,11 @@ public interface Room {
     /// Whether the cluster has one. It may be silent all the same.
     boolean exists();
 
+    /// Whether another node may know that it has, and so turn a read away, though this one has yet to hear.
+    default boolean mayExist() {
+        return exists();
+    }
+
     /// Whether this node has lately heard of any key that others wait for. Another node may know of other keys.
     default boolean hasLines() {
         return false;

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
+import io.landfall.api.FinalizeUpgradeRequest;
 import io.landfall.api.Outcome;
+import io.landfall.core.wire.ClusterVersion;
 import io.landfall.server.NodeService;
 import io.landfall.server.budget.Requester;
 import io.landfall.server.calls.ClientCall;
@@ -13,6 +15,7 @@ import io.landfall.transact.Room.Verdict;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -74,6 +77,34 @@ class CopiesOfAFinishTest {
         assertCommitted(answerTo("contended: true", Room.NONE));
     }
 
+    /// Once the last node has pinned the room's version, any node may hear that it is in force, and mark a read. One
+    /// that has yet to hear must then not submit the run that the others repeat.
+    @Test
+    void aContendedRunIsNotSubmittedByANodeThatHasOnlyPinnedTheRoomsVersion() {
+        int before = ClusterVersion.WAITING_ROOM - 1;
+        try (Scene upgrade = new Scene(cluster -> cluster.formAt(before), "invoices")) {
+            NodeService node = upgrade.cluster.host(0).nodeService();
+            var finalized = node.finalizeUpgrade(FinalizeUpgradeRequest.getDefaultInstance());
+            BooleanSupplier allHavePinned = () -> upgrade.cluster.members().stream()
+                    .allMatch(host -> host.node().orElseThrow().pinnedVersion() > before);
+            assertThat(upgrade.world.runUntil(allHavePinned, Simulation.PATIENCE))
+                    .isTrue();
+            Host unaware = upgrade.cluster.host(4);
+            assertThat(unaware.status().getClusterVersion()).isEqualTo(before);
+
+            List<Answer> answers = new ArrayList<>();
+            unaware.nodeService().call(List.of(finish("contended: true")), answers::add);
+            assertThat(upgrade.world.runUntil(finalized::isDone, Simulation.PATIENCE))
+                    .isTrue();
+            node.call(List.of(finish("contended: true")), answers::add);
+            assertThat(upgrade.world.runUntil(() -> answers.size() == 2, Simulation.PATIENCE))
+                    .isTrue();
+
+            assertThat(answers).allMatch(Answer::hasAgain);
+            assertThat(upgrade.keys("invoices")).isEmpty();
+        }
+    }
+
     private void assertCommitted(Answer answer) {
         assertThat(answer.getOutcome().getOutcome()).as("%s", answer).isEqualTo(Outcome.Kind.COMMITTED);
         assertThat(answer.getOutcome().getReplay()).isFalse();
@@ -84,15 +115,18 @@ class CopiesOfAFinishTest {
         return new Crowded(new Verdict.Saturated(new Room.Want("invoices", "total", Room.Use.ADD), 3_000));
     }
 
-    private Answer answerTo(String more, Room room) {
-        Call finish = Scene.parse(
+    private static Call finish(String more) {
+        return Scene.parse(
                 "deadline_millis: 10000 transact { run { name: 'b' } call_id: 7 %s %s }"
                         .formatted(TAKES_A_NUMBER, more),
                 Call.class);
+    }
+
+    private Answer answerTo(String more, Room room) {
         NodeService node = scene.cluster.host(0).nodeService();
         List<Answer> answers = new ArrayList<>();
         node.withTransact(node.runnerFor(Requester.NODE), room)
-                .run(List.of(ClientCall.of(finish)), answer -> answers.add(answer.message()));
+                .run(List.of(ClientCall.of(finish(more))), answer -> answers.add(answer.message()));
         assertThat(scene.world.runUntil(() -> !answers.isEmpty(), Simulation.PATIENCE))
                 .isTrue();
         return answers.getFirst();

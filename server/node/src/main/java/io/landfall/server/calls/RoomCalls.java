@@ -75,6 +75,11 @@ public final class RoomCalls {
             }
 
             @Override
+            public boolean mayExist() {
+                return catalog.pinnedClusterVersion() >= ClusterVersion.WAITING_ROOM;
+            }
+
+            @Override
             public boolean hasLines() {
                 return !lines.isEmpty();
             }
