@@ -10,6 +10,7 @@ import io.landfall.core.runtime.OfflineReplica;
 import io.landfall.core.runtime.RowSweep;
 import io.landfall.core.runtime.SizeLimits;
 import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -35,6 +36,10 @@ public final class OfflineShard extends OfflineReplica<LedgerReplica> {
         Encoder out = new Encoder();
         begin.write(out);
         return out.toArray();
+    }
+
+    public static BeginRecord decode(byte[] encoded) {
+        return BeginRecord.read(new Decoder(encoded));
     }
 
     public long horizonMillis() {

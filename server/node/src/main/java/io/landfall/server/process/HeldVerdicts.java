@@ -75,6 +75,11 @@ public final class HeldVerdicts {
         return best.get(held.group()) instanceof Copy copy && facts.contains(copy.end);
     }
 
+    /// Whether no copy of its group is more up to date.
+    public boolean isBest(UnderWay.Group end) {
+        return best.get(end.group()) instanceof Copy copy && copy.end.equals(end);
+    }
+
     /// What the operator calls the block's convoy.
     public static String nameOfConvoy(HeldBlock held, List<UnderWay> facts) {
         return "convoy-" + rosterOf(held, facts).id();
