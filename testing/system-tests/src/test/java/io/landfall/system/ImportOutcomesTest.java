@@ -2,7 +2,6 @@ package io.landfall.system;
 
 import static io.landfall.api.Faults.Stall.Step.COMMIT;
 import static io.landfall.api.PartOutcome.State.LANDED;
-import static io.landfall.api.PartOutcome.State.STAGED;
 import static io.landfall.system.Command.landfall;
 import static io.landfall.system.TestCluster.stall;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,7 +10,6 @@ import io.landfall.api.BackupCatalog;
 import io.landfall.api.BackupRequest;
 import io.landfall.api.Entry;
 import io.landfall.api.Faults;
-import io.landfall.api.NodeStatus;
 import io.landfall.api.PartOutcome;
 import io.landfall.api.Reason;
 import io.landfall.api.RevokeRequest;
@@ -32,6 +30,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -41,6 +40,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /// One cluster is exported twice, so a file of the early export stands for a copy that lags. Each transaction of
 /// `landed` puts its own name into its collections.
+///
+/// The nodes are killed only once they hold no block, and all is closed but `staged`. `ForgottenConvoyTest` has copies
+/// that end in held blocks, and `SeededExportTest` kills nodes under load.
 @SuppressWarnings("NullAway.Init")
 class ImportOutcomesTest {
     private static final List<String> COLLECTIONS = List.of("a", "b");
@@ -78,7 +80,8 @@ class ImportOutcomesTest {
                                     "hold",
                                     4,
                                     Expiry.after(Duration.ofDays(1)).add("a", "stock", 4)));
-            export(old, "early");
+            awaitNothingOpen(old);
+            export(old, client, "early");
             old.up();
             transfer(client, "late", random);
             Files.writeString(rescue.resolve("prices.csv"), "key,int\nprice,7\n");
@@ -90,6 +93,7 @@ class ImportOutcomesTest {
                     .revoke(RevokeRequest.newBuilder().setTokenId(TOKEN).build());
             landfall("retention", "--changes", "30d", "--cluster", String.join(",", old.addresses()))
                     .succeeded();
+            awaitNothingOpen(old);
             settings = settingsOf(old);
             Stream.concat(landed.stream().map(ImportOutcomesTest::nameOf), Stream.of("torn", "declined", "lost"))
                     .forEach(name ->
@@ -101,7 +105,7 @@ class ImportOutcomesTest {
                     "staged",
                     new Draft().put("a", "staged", 1).put("b", "staged", 1).atomic());
             keysOfA = client.scan("a", "").toList();
-            export(old, "late");
+            export(old, client, "late");
         } finally {
             NodeLogs.collectAndDestroy(old);
         }
@@ -173,11 +177,10 @@ class ImportOutcomesTest {
     }
 
     private List<String> holdsAfterAnExport(String to) throws IOException {
-        export(fresh, to);
+        export(fresh, client, to);
         List<String> lines = new ArrayList<>();
         for (int node : SURVIVORS) {
-            Path file = rescue.resolve(to + "/" + node + "/b.jsonl");
-            lines.addAll(Files.exists(file) ? Files.readAllLines(file) : List.of());
+            lines.addAll(Files.readAllLines(rescue.resolve(to + "/" + node + "/b.jsonl")));
         }
         return lines.stream()
                 .filter(line -> line.startsWith("{\"key\":\"hold\""))
@@ -248,8 +251,6 @@ class ImportOutcomesTest {
             Path export = rescue.resolve(name.equals(lagging) ? "early" : "late");
             SURVIVORS.forEach(node -> words.add(export.resolve(node + "/" + name + ".jsonl")));
         }
-        // A member that has yet to get its first entry has no copy.
-        words.removeIf(word -> word instanceof Path file && !file.toFile().exists());
         return landfall(words.toArray());
     }
 
@@ -279,62 +280,52 @@ class ImportOutcomesTest {
     }
 
     private static void commit(Landfall client, String id, Draft draft) {
-        Outcome outcome = client.submit(
-                draft.label("transfer").result("of " + id).actor("user:17").build(id));
-        if (outcome instanceof Outcome.Lost lost && lost.retryable()) {
-            commit(client, lost.answer().getFate().getNextId(), draft);
-        } else {
-            assertThat(outcome).isInstanceOf(Outcome.Committed.class);
-            landed.add(draft.build(id));
-        }
+        draft.label("transfer").result("of " + id).actor("user:17");
+        landed.add(draft.build(Retrying.commit(client, id, draft)));
     }
 
+    /// The rival is atomic, so it is confirmed while it is only staged, and nothing revokes it.
     private static void leaveAPartial(LocalCluster old, Landfall client) {
         old.members().forEach(node -> old.setFaults(node, stall("b", COMMIT)));
-        Transaction.Builder torn = new Draft()
-                .put("a", "torn", 1).insert("b", "torn", 1).label("tear").context("order 81").toBuilder("torn");
+        CompletableFuture<Outcome> victim = landHalf(client, "torn");
+        commit(
+                client,
+                "rival",
+                new Draft().put("b", "torn", 2).put("b", "rival", 1).atomic());
+        old.members().forEach(node -> old.setFaults(node, Faults.getDefaultInstance()));
+        assertThat(victim.join()).isInstanceOf(Outcome.Partial.class);
+    }
+
+    private static CompletableFuture<Outcome> landHalf(Landfall client, String id) {
+        Transaction.Builder torn =
+                new Draft().put("a", "torn", 1).insert("b", "torn", 1).label("tear").context("order 81").toBuilder(id);
         var victim = client.async()
                 .submit(torn.setHold(TestCluster.seconds(1))
                         .setTimeout(TestCluster.seconds(60))
                         .build());
-        Await.until("half has landed", () -> client.read("a", "torn").getRevision() > 0);
-        Transaction.Builder taker = new Draft().put("b", "torn", 2).toBuilder("rival");
-        var rival =
-                client.async().submit(taker.setTimeout(TestCluster.seconds(60)).build());
         Await.until(
-                "the rival is staged",
-                () -> client.lookup("rival").stream()
-                        .flatMap(outcome -> outcome.parts().stream())
-                        .anyMatch(part -> part.getState() == STAGED));
-        old.members().forEach(node -> old.setFaults(node, Faults.getDefaultInstance()));
-        assertThat(List.of(victim.join(), rival.join()))
-                .hasExactlyElementsOfTypes(Outcome.Partial.class, Outcome.Committed.class);
+                "half has landed",
+                () -> victim.isDone() || client.read("a", "torn").getRevision() > 0);
+        return victim.isDone() && victim.join() instanceof Outcome.Lost lost && lost.retryable()
+                ? landHalf(client, lost.answer().getFate().getNextId())
+                : victim;
     }
 
-    private static void export(LocalCluster old, String to) {
-        awaitSurvivorsInEveryGroup(old);
+    private static void awaitNothingOpen(LocalCluster nodes) {
+        Await.until(
+                "nothing is open",
+                () -> nodes.health().isServing()
+                        && nodes.members().stream()
+                                .allMatch(node -> nodes.status(node)
+                                        .filter(status -> status.getOpenTransactions() + status.getOpenParts() == 0)
+                                        .isPresent()));
+    }
+
+    private static void export(LocalCluster old, Landfall client, String to) {
+        CaughtUp.awaitInEveryFolder(old, client);
         old.killAll();
         SURVIVORS.forEach(node -> landfall("export", old.data(node), "--to", rescue.resolve(to + "/" + node))
                 .succeeded());
-    }
-
-    /// They may still lag, but one that has yet to join a group proves nothing about it.
-    static void awaitSurvivorsInEveryGroup(LocalCluster nodes) {
-        Await.until("each survivor is in every group", () -> {
-            List<NodeStatus> all = nodes.members().stream()
-                    .flatMap(node -> nodes.status(node).stream())
-                    .toList();
-            return all.size() == nodes.members().size()
-                    && all.stream()
-                                    .map(NodeStatus::getCatalogVersion)
-                                    .distinct()
-                                    .count()
-                            == 1
-                    && all.stream().map(NodeStatus::getGroupsCount).distinct().count() == 1
-                    && SURVIVORS.stream()
-                            .flatMap(node -> all.get(node).getGroupsList().stream())
-                            .allMatch(group -> group.getAppliedIndex() > 0 && !group.getCatchingUp());
-        });
     }
 
     private static BackupCatalog settingsOf(LocalCluster nodes) {

@@ -28,6 +28,7 @@ class LongLogExportTest {
             assertThat(outcome).isInstanceOf(Outcome.Committed.class);
         }
         String data = cluster.nodes().data(cluster.leaderOf(orders)).toString();
+        CaughtUp.awaitInEveryFolder(cluster.nodes(), cluster.client());
         cluster.nodes().killAll();
 
         Command.Result export = Command.run(

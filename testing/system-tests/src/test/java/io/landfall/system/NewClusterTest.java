@@ -83,12 +83,7 @@ class NewClusterTest {
                         .put("orders", "cancelled", 1)
                         .put("customers", "ada", 1)
                         .put("customers", "bob", 2));
-        Await.until(
-                "the node that will be stale has that write",
-                () -> new Http(old.node(STALE).api())
-                        .get("/v1/collections/orders/changes?local=true")
-                        .body()
-                        .contains("cancelled"));
+        CaughtUp.awaitInEveryFolder(old, client);
         old.kill(STALE);
         old.kill(4);
         commit(
@@ -225,13 +220,7 @@ class NewClusterTest {
     }
 
     private static void commit(Landfall client, Draft draft) {
-        String name = unique("write");
-        Outcome outcome = client.submit(draft.build(name));
-        // A node that has just been killed may have been its coordinator.
-        while (outcome instanceof Outcome.Lost lost && lost.retryable()) {
-            outcome = client.submit(draft.build(lost.answer().getFate().getNextId()));
-        }
-        assertThat(outcome).isInstanceOf(Outcome.Committed.class);
+        var _ = Retrying.commit(client, unique("write"), draft);
     }
 
     /// Revisions and writers start afresh in a new cluster.

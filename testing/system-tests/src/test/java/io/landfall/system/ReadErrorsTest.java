@@ -50,7 +50,10 @@ class ReadErrorsTest {
 
     @Test
     void statesThatAllFiveHaveSetAsideAreExportedAndTakenUpAgain(@TempDir Path temp) throws IOException {
-        writeAndKill(nodes.members());
+        write(nodes.members());
+        // A listing needs every share of the last block in its own folder.
+        CaughtUp.awaitInEveryFolder(nodes, cluster.client());
+        kill(nodes.members());
         Path failing = Files.writeString(temp.resolve("failing"), "bad sectors");
         startUntil("This is node", nodes.members(), failing);
         assertThat(sick).allMatch(node -> node.errorsSoFar().contains("0 groups were intact"));
@@ -125,6 +128,11 @@ class ReadErrorsTest {
     }
 
     private void writeAndKill(List<Integer> some) {
+        write(some);
+        kill(some);
+    }
+
+    private void write(List<Integer> some) {
         put("first", "in the state");
         for (int node : some) {
             long before = cluster.status(node).getCountersOrDefault("checkpoints", 0);
@@ -134,6 +142,9 @@ class ReadErrorsTest {
             });
         }
         put("last", "in the log");
+    }
+
+    private void kill(List<Integer> some) {
         some.forEach(nodes::expectDamage);
         some.forEach(nodes::kill);
     }

@@ -171,7 +171,7 @@ class SeededExportTest {
     /// @param stallsAGroup whether one group's log takes no more shares, so that the last blocks are in part
     private List<Path> stopAndExport(boolean stallsAGroup) {
         old.up();
-        ImportOutcomesTest.awaitSurvivorsInEveryGroup(old);
+        CaughtUp.await(old);
         try (Writing load = new Writing()) {
             long before = fused();
             Await.until("transactions are fused", () -> {

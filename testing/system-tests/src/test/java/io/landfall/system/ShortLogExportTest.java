@@ -28,7 +28,7 @@ class ShortLogExportTest {
         try (Landfall client = Landfall.connect(old.addresses()).withDeadline(Await.LIMIT)) {
             client.createCollection("a");
             assertThat(client.transact("early", tx -> tx.put("a", "early", 1))).isInstanceOf(Outcome.Committed.class);
-            ImportOutcomesTest.awaitSurvivorsInEveryGroup(old);
+            CaughtUp.awaitInEveryFolder(old, client);
             old.killAll();
             for (int node : ImportOutcomesTest.SURVIVORS) {
                 Command.run(

@@ -85,7 +85,7 @@ class StoppedNodeTest {
                 .put(orders, "quote", "950", hour)
                 .put(orders, "kept", 1, hour)
                 .put(capacity, "lane", 10);
-        assertThat(landfall.submit(quote.build("quoted"))).isInstanceOf(Outcome.Committed.class);
+        var _ = Retrying.commit(landfall, "quoted", quote);
         put(orders, "kept", "for good");
         cluster.setFaults(stall(orders, COMMIT));
         var order = new Draft()
@@ -93,11 +93,9 @@ class StoppedNodeTest {
                 .put(orders, "hold", 2, Expiry.after(Duration.ofMillis(1)).add(capacity, "lane", 2))
                 .add(capacity, "lane", -5)
                 .atomic();
-        assertThat(landfall.submit(order.build("ordered"))).isInstanceOf(Outcome.Committed.class);
+        String ordered = Retrying.commit(landfall, "ordered", order);
         int leader = cluster.leaderOf(orders);
-        // Three followers can confirm it before their leader has written it.
-        Await.until(
-                "its log has the staged part", () -> holds(nodes.data(leader).resolve("log"), "was confirmed"));
+        CaughtUp.awaitInEveryFolder(nodes, landfall);
         nodes.killAll();
 
         Command.Result listed = landfall("export", nodes.data(leader), orders, "--json");
@@ -111,7 +109,7 @@ class StoppedNodeTest {
             Path half = to.resolve("node-" + leader + "/" + orders + ".jsonl");
             Command.Result stopped = landfall("import", half, "--cluster", String.join(",", fresh.addresses()));
             assertThat(stopped.exit()).isEqualTo(1);
-            assertThat(stopped.err()).contains("'ordered' is only staged", "nothing was loaded", "--in-doubt");
+            assertThat(stopped.err()).contains("'" + ordered + "' is only staged", "nothing was loaded", "--in-doubt");
             assertThat(client.listCollections()).isEmpty();
 
             Stream<Path> files =
@@ -140,11 +138,11 @@ class StoppedNodeTest {
         String capacity = cluster.newCollection("capacity");
         var counter = new Draft()
                 .put(capacity, "sum", 5, Expiry.after(Duration.ofHours(1)).add(capacity, "lane", 7));
-        assertThat(landfall.submit(counter.build("counted"))).isInstanceOf(Outcome.Committed.class);
+        var _ = Retrying.commit(landfall, "counted", counter);
         cluster.setFaults(stall(capacity, COMMIT));
         var hold = new Draft()
                 .put(orders, "hold", 2, Expiry.after(Duration.ofMillis(1)).add(capacity, "sum", 2));
-        assertThat(landfall.submit(hold.build("held"))).isInstanceOf(Outcome.Committed.class);
+        var _ = Retrying.commit(landfall, "held", hold);
         Await.until("the hold has lapsed", () -> landfall.read(orders, "hold").getRevision() == 0);
         nodes.killAll();
 
@@ -285,7 +283,7 @@ class StoppedNodeTest {
         for (int key = 0; key < 2000; key++) {
             keys.put(collection, "a" + key, unique("a")).put(collection, "z" + key, unique("z"));
         }
-        assertThat(landfall.submit(keys.build(unique("keys")))).isInstanceOf(Outcome.Committed.class);
+        var _ = Retrying.commit(landfall, unique("keys"), keys);
         // A staged part is flushed too, so only a later write shows that the commit has left the log.
         put(collection, "n", collection + "-later");
         String filler = cluster.newCollection("filler");

@@ -117,6 +117,7 @@ class StoredDataTest {
         System.out.printf("Compared %d answers, after %d transactions.%n", seen.size(), sent.size());
 
         int node = (int) (SEED % 5);
+        CaughtUp.awaitInEveryFolder(nodes, cluster.client());
         nodes.kill(node);
         landfall("export", nodes.data(node), "--to", exports).succeeded();
         for (var model : models.entrySet()) {
