@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// One group's copy lags, and ends in held blocks of a convoy that the other copies have forgotten. A transaction is
 /// written as `x a5 b7`, if it has revision 5 in `a` and 7 in `b`. A block lists its transactions with commas.
@@ -40,6 +41,7 @@ class ForgottenConvoyTest {
     private static final List<Integer> ALL = List.of(SHARD, A, B);
     private static final Roster ROSTER =
             new Roster(new ConvoyId(SHARD, 1, 1), List.of(0), Map.of(SHARD, 1, A, 1, B, 1));
+    private static final Path RECORDED = Path.of("src/test/resources/forgotten-convoy");
     private static final String TIMED = "01900000-0000-7000-8000-000000000000";
 
     private enum Copy {
@@ -200,6 +202,17 @@ class ForgottenConvoyTest {
 
         assertThat(exports.files()).isEmpty();
         assertThat(exports.inDoubt()).isEmpty();
+    }
+
+    /// A real node was exported just after a fused commit, and again after a restart and one more.
+    @ParameterizedTest
+    @ValueSource(strings = {"b", ExportFile.LEDGER})
+    void aRecordedBlockLands(String lagging) throws IOException {
+        for (String name : List.of("a", "b", ExportFile.LEDGER)) {
+            paths.add(RECORDED.resolve(name.equals(lagging) ? "held" : "later").resolve(name + ".jsonl"));
+        }
+
+        assertFates("lands");
     }
 
     /// @param expected of each held block, the ledger's first. One is in doubt if the operator's choice decides it
