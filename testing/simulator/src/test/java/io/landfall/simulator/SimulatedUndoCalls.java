@@ -91,7 +91,7 @@ final class SimulatedUndoCalls implements ClusterCalls {
 
     private static Answer granted(Answer answer) {
         if (Refusal.CODES.contains(codeOf(answer))) {
-            throw new Refusal(answer.getFailure().getMessage());
+            throw new Refusal(codeOf(answer), answer.getFailure().getMessage());
         } else if (answer.hasFailure()) {
             throw new AssertionError(answer);
         }

@@ -222,12 +222,60 @@ class UndoTest {
         assertThat(verdicts).singleElement().asString().contains("has been erased");
     }
 
-    /// See "An undo that runs beside an erasure" among the known issues.
     @Test
-    void knownIssueButOneDoesThatIsErasedJustBeforeTheUndoIsSent() {
-        var _ = undoADeleteAndEraseBefore(Call.Builder::hasSubmit);
+    void norOneThatIsErasedJustBeforeTheUndoIsSent() {
+        List<String> verdicts = undoADeleteAndEraseBefore(Call.Builder::hasSubmit);
 
-        assertThatThrownBy(() -> assertThat(keys("b")).isEmpty()).hasMessageContaining("private");
+        assertThat(keys("b")).isEmpty();
+        assertThat(verdicts).containsExactly("job: 'shipper/17' in b has been erased since");
+    }
+
+    /// The undo has loaded its value before the erasure began, and is sent after so many of its steps.
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void anErasureThatEndsLeavesNoValueWhicheverStepAnUndoFollows(int steps) {
+        String[] cursor = {""};
+        commit("before", b(put("shipper/17", "private")));
+        commit("job", b(delete("shipper/17")));
+        calls.beforeCall = call -> {
+            if (call.hasSubmit()) {
+                calls.beforeCall = _ -> {};
+                for (int i = 0; i < steps; i++) {
+                    cursor[0] = eraseStep(cursor[0]).getErase().getCursor();
+                    assertThat(cursor[0]).isNotEmpty();
+                }
+            }
+        };
+        var _ = applied("job");
+
+        Answer step = eraseStep(cursor[0]);
+        while (!step.getErase().getCursor().isEmpty()) {
+            step = eraseStep(step.getErase().getCursor());
+        }
+        if (step.hasFailure()) {
+            assertThat(step.getFailure().getMessage()).contains("'shipper/17' exists", "erase again");
+            scene.erase("b", "shipper/");
+        }
+        assertThat(keys("b")).isEmpty();
+        assertThat(scene.call("changes { collection: 'b' detail: true }").toString())
+                .contains("erased_prefix: \"shipper/\"")
+                .doesNotContain("private");
+    }
+
+    private Answer eraseStep(String cursor) {
+        return scene.call("erase { collection: 'b' prefixes: 'shipper/' cursor: '" + cursor + "' }");
+    }
+
+    @Test
+    void anErasureIsNoObstacleForOtherKeysOrForWhatIsWrittenAfterIt() {
+        commit("before", a(put("shipper/17", "other collection")), b(put("shipper/18", "other prefix")));
+        commit("job-1", a(delete("shipper/17")), b(delete("shipper/18")));
+        scene.erase("b", "shipper/17");
+        commit("again", b(put("shipper/17", "later")));
+        commit("job-2", b(delete("shipper/17")));
+
+        assertThat(undo("job-1", "job-2")).containsExactly("job-2: undone", "job-1: undone");
+        assertThat(keys("b")).containsOnlyKeys("shipper/17", "shipper/18");
     }
 
     private List<String> undoADeleteAndEraseBefore(Predicate<Call.Builder> moment) {
@@ -242,16 +290,99 @@ class UndoTest {
         return applied("job");
     }
 
-    /// See "A copy of a collection can have erased keys" among the known issues.
-    @Test
-    void knownIssueACopyMissesAnErasureThatMadeTheBackupBeginAnew(@TempDir Path folder) throws IOException {
-        commit("before", a(put("shipper/17", "private")));
+    @ParameterizedTest
+    @ValueSource(strings = {"no backup", "backup", "full backup", "backup, and then the changes are pruned"})
+    void aCopyLeavesOutWhatWasErasedWhateverFollowed(String followed, @TempDir Path folder) throws IOException {
+        commit("before", a(put("kept", "x"), put("shipper/17", "private"), put("shipper/18", "private")));
         long cut = scene.backUp(folder);
+        commit("job", a(delete("shipper/18"), put("kept", "y")));
+        if (followed.endsWith("pruned")) {
+            commit("anchor", a(put("kept", "z")));
+            scene.backUp(folder);
+        }
+        scene.erase("a", "shipper/17");
+        scene.erase("a", "shipper/18");
+        commit("again", a(put("shipper/17", "new")));
+        if (followed.startsWith("backup")) {
+            scene.backUp(folder);
+        } else if (followed.equals("full backup")) {
+            scene.backUpInFull(folder);
+            commit("in-the-next", a(put("kept", "z")));
+            scene.backUp(folder);
+        }
+        if (followed.endsWith("pruned")) {
+            pruneChanges();
+        }
+
+        assertThat(copy(folder, new Target.AtCut(cut), "a")).isEqualTo(Map.of("kept", "x"));
+    }
+
+    @Test
+    void aCopyLearnsOfAnErasureThatRanBesideIt(@TempDir Path folder) throws IOException {
+        commit("before", a(put("shipper/17", "private"), put("shipper/18", "private")));
+        scene.backUp(folder);
+        scene.erase("a", "shipper/17");
+        CollectionAtCut copy = atCut(folder, new Target.Latest(), "a");
+        assertThat(copy.erasedMeanwhile()).isEmpty();
+
+        scene.erase("a", "shipper/18");
+        assertThat(copy.erasedMeanwhile()).containsExactly("shipper/18");
+    }
+
+    @Test
+    void aCopyLeavesOutWhatWasErasedFromALaterCollectionOfThatName(@TempDir Path folder) throws IOException {
+        commit("before", a(put("kept", "x"), put("shipper/17", "private")));
+        Target cut = new Target.AtCut(scene.backUp(folder));
+        scene.call("drop_collection { name: 'a' }");
+        assertThat(atCut(folder, cut, "a").doubt()).isPresent();
+        scene.backUp(folder);
+        assertThat(copy(folder, cut, "a")).containsOnlyKeys("kept", "shipper/17");
+
+        scene.access.create("a");
+        assertThat(copy(folder, cut, "a")).containsOnlyKeys("kept", "shipper/17");
+        commit("brought-back", a(put("kept", "x"), put("shipper/17", "private")));
+        scene.erase("a", "shipper/");
+        assertThat(copy(folder, cut, "a")).containsOnlyKeys("kept");
+        scene.backUp(folder);
+        assertThat(copy(folder, cut, "a")).containsOnlyKeys("kept");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"pruned", "dropped", "another cluster", "before cluster version 16"})
+    void aCopySaysWhenNothingCanTellWhatWasErased(String why, @TempDir Path folder) throws IOException {
+        if (why.startsWith("before")) {
+            scene.close();
+            scene = new BackupScene(1, 2, ClusterVersion.UNDO - 1);
+            calls = prepare();
+        }
+        commit("before", a(put("shipper/17", "private")));
+        Target cut = new Target.AtCut(scene.backUp(folder));
         scene.erase("a", "shipper/");
         scene.backUp(folder);
+        switch (why) {
+            case "pruned" -> pruneChanges();
+            case "dropped" -> {
+                scene.call("drop_collection { name: 'a' }");
+                scene.backUp(folder);
+            }
+            case "another cluster" -> {
+                scene.close();
+                scene = new BackupScene(2);
+                calls = prepare();
+            }
+            default -> scene.finalizeUpgrade();
+        }
 
-        Map<String, String> copy = copy(folder, new Target.AtCut(cut), "a");
-        assertThatThrownBy(() -> assertThat(copy).isEmpty()).hasMessageContaining("private");
+        assertThat(atCut(folder, cut, "a").doubt().orElseThrow())
+                .contains(why.equals("pruned") ? "lacks its changes after revision 1" : why);
+    }
+
+    private void pruneChanges() {
+        scene.retain("changes { seconds: 10 }");
+        scene.pass(120);
+        assertThat(scene.call("changes { collection: 'a' after: 1 cluster: '" + calls.clusterId() + "' }")
+                        .hasFailure())
+                .isTrue();
     }
 
     @Test
@@ -369,12 +500,17 @@ class UndoTest {
         assertThat(copy(folder, new Target.Latest(), "a")).isEqualTo(Map.of("other", "x"));
     }
 
-    /// In several shares, none of which may repeat a key.
-    private static Map<String, String> copy(Path folder, Target target, String collection) {
+    private Map<String, String> copy(Path folder, Target target, String collection) {
         List<Entry> entries = new ArrayList<>();
-        var _ = new CollectionAtCut(RestorePlan.choose(new BackupFolder(folder), target, SILENT), collection, 16)
-                .forEach(entries::add);
+        CollectionAtCut copy = atCut(folder, target, collection);
+        var _ = copy.forEach(entries::add);
+        assertThat(copy.doubt()).isEmpty();
         return values(entries);
+    }
+
+    /// In several shares, none of which may repeat a key.
+    private CollectionAtCut atCut(Path folder, Target target, String collection) {
+        return new CollectionAtCut(RestorePlan.choose(new BackupFolder(folder), target, SILENT), collection, calls, 16);
     }
 
     private Undo.Options options() {

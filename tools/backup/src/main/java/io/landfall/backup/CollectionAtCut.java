@@ -4,20 +4,26 @@ import com.google.protobuf.ByteString;
 import io.landfall.api.Entry;
 import io.landfall.core.collection.CollectionRecords;
 import io.landfall.core.collection.CutReplay;
+import io.landfall.core.model.Erasure;
 import io.landfall.core.model.Included;
 import io.landfall.core.model.InternalKeys;
 import io.landfall.core.model.KeyState;
 import io.landfall.core.model.Value;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Decoder;
+import io.landfall.undo.ClusterCalls;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
-/// The keys that one collection had at a backup's cut, without their expiries.
+/// The keys that one collection had at a backup's cut, without their expiries, and less those that have been erased
+/// since.
 public final class CollectionAtCut {
     /// @param erased how many keys are left out, since they were erased after the cut
     public record Counts(long keys, long erased) {}
@@ -29,14 +35,16 @@ public final class CollectionAtCut {
     private final Extent extent;
     private final int group;
     private final Included revisions;
+    private final LaterErasures later;
+    private final List<Erasure> leftOut;
     private final ErasedValues erased;
     private final int shares;
 
-    public CollectionAtCut(RestorePlan plan, String name) {
-        this(plan, name, USUAL_LOG_BYTES_AT_ONCE);
+    public CollectionAtCut(RestorePlan plan, String name, ClusterCalls cluster) {
+        this(plan, name, cluster, USUAL_LOG_BYTES_AT_ONCE);
     }
 
-    public CollectionAtCut(RestorePlan plan, String name, long logBytesAtOnce) {
+    public CollectionAtCut(RestorePlan plan, String name, ClusterCalls cluster, long logBytesAtOnce) {
         contents = plan.contents;
         extent = contents.extents.getFirst();
         group = contents.groupOf(name)
@@ -45,7 +53,11 @@ public final class CollectionAtCut {
                                 "there was no collection '" + name + "' at " + plan.point()
                                         + ". If it was dropped, give --before with the ID of its drop, from `landfall backup transactions`"));
         revisions = contents.revisionsOf(group);
-        erased = contents.everErasedIn(group);
+        later = new LaterErasures(contents, group, cluster);
+        leftOut = later.found();
+        // Only the feeds have the erasures from before a chain's cluster was upgraded.
+        erased = new ErasedValues(Stream.concat(contents.everErasedIn(group).stream(), leftOut.stream())
+                .toList());
         long[] logBytes = {0};
         extent.chain()
                 .read(
@@ -56,6 +68,21 @@ public final class CollectionAtCut {
                         },
                         (_, _) -> {});
         shares = Math.toIntExact(1 + logBytes[0] / logBytesAtOnce);
+    }
+
+    /// Why it may have keys that were erased, if that cannot be ruled out.
+    public Optional<String> doubt() {
+        return later.doubt();
+    }
+
+    /// Asks the cluster again, and gives the prefixes that it has erased since this was made. It may find a [#doubt].
+    public List<String> erasedMeanwhile() {
+        later.catchUp();
+        return later.found().stream()
+                .skip(leftOut.size())
+                .map(erasure -> erasure.prefix().toString())
+                .distinct()
+                .toList();
     }
 
     private boolean isLogOfTheCut(Frame frame) {

@@ -19,6 +19,9 @@ final class LaterWrites {
     private final String clusterId;
     private final Map<Key, KeyWriters> writers = new HashMap<>();
 
+    /// The latest revision at which an erasure covers each key.
+    private final Map<Key, Long> erasedThrough = new HashMap<>();
+
     /// By collection, the revision that has been read.
     private final Map<String, Long> reached = new HashMap<>();
 
@@ -36,6 +39,11 @@ final class LaterWrites {
 
     KeyWriters of(Key key) {
         return requireNonNull(writers.get(key));
+    }
+
+    /// Whether an erasure takes what the key held before that revision. It may not have reached the changes yet.
+    boolean isErased(Key key, long revision) {
+        return erasedThrough.getOrDefault(key, 0L) >= revision;
     }
 
     /// Learns of every write that led to these entries. An absent key does not say when it was deleted.
@@ -64,6 +72,12 @@ final class LaterWrites {
     }
 
     private void note(String collection, Change change) {
+        if (!change.getErasedPrefix().isEmpty()) {
+            writers.keySet().stream()
+                    .filter(key ->
+                            key.collection().equals(collection) && key.key().startsWith(change.getErasedPrefix()))
+                    .forEach(key -> erasedThrough.put(key, change.getRevision()));
+        }
         for (Write write : change.getWritesList()) {
             if (writers.get(new Key(collection, write.getKey())) instanceof KeyWriters ofKey) {
                 ofKey.add(change.getRevision(), change.getTransaction(), write.hasDelta());

@@ -15,8 +15,19 @@ public final class Refusal extends RuntimeException {
             Status.Code.FAILED_PRECONDITION,
             Status.Code.DATA_LOSS);
 
+    private final Status.Code code;
+
     public Refusal(String why) {
+        this(Status.Code.FAILED_PRECONDITION, why);
+    }
+
+    public Refusal(Status.Code code, String why) {
         super(why, null, false, false);
+        this.code = code;
+    }
+
+    public boolean isNotFound() {
+        return code == Status.Code.NOT_FOUND;
     }
 
     String why() {

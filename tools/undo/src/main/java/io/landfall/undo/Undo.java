@@ -34,6 +34,7 @@ import java.util.stream.Collectors;
 ///
 /// Invariant: an undo checks every key that it writes, at a revision up to which it has read the key's later writers.
 /// So it lands only if none is in its way. That goes for counters too, which somebody may have set anew meanwhile.
+/// An erasure either deletes the key, or marks the collection, all of which is checked where the key is absent.
 public final class Undo {
     /// @param patience how long to keep trying one undo that loses to rivals
     public record Options(OldValues oldValues, boolean mayGoNegative, Duration patience) {}
@@ -166,12 +167,12 @@ public final class Undo {
     }
 
     /// The first attempt takes no turn, since its changes may take long to read. Later ones keep busy keys still.
-    private Verdict land(Landing planned) {
-        String name = Names.undoOf(planned.name());
+    private Verdict land(Landing landing) {
+        String name = Names.undoOf(landing.name());
         long endNanos = 0;
         for (int attempt = 0; ; attempt++) {
             Optional<Outcome> known = cluster.lookUp(name);
-            if (earlierUndo(planned.name(), Landing.collectionsOf(planned.outcomes()), known)
+            if (earlierUndo(landing.name(), Landing.collectionsOf(landing.outcomes()), known)
                             .orElse(null)
                     instanceof Verdict earlier) {
                 return earlier;
@@ -181,7 +182,7 @@ public final class Undo {
             if (known.isEmpty() || fate.getState() == Fate.State.LOST) {
                 Attempt made;
                 try {
-                    made = attempt(planned, known.isEmpty() ? name : fate.getNextId(), attempt > 0);
+                    made = attempt(landing, known.isEmpty() ? name : fate.getNextId(), attempt > 0);
                 } catch (Refusal refusal) {
                     // Another run may have just undone it, and so be the later writer, or have taken the ID.
                     if (known.map(Outcome::getFate).equals(cluster.lookUp(name).map(Outcome::getFate))) {
@@ -190,7 +191,7 @@ public final class Undo {
                     continue;
                 }
                 if (made.outcome.getOutcome() == Outcome.Kind.COMMITTED && !made.outcome.getReplay()) {
-                    return new Verdict.Undone(planned.name(), made.outcome.getId(), made.reversals);
+                    return new Verdict.Undone(landing.name(), made.outcome.getId(), made.reversals);
                 }
                 trouble = made.outcome.getMessage();
             }
@@ -205,10 +206,8 @@ public final class Undo {
 
     private record Attempt(Outcome outcome, List<Reversal> reversals) {}
 
-    /// It loads the old values again, and last, since no check notices the erasure of a key that is absent.
-    private Attempt attempt(Landing planned, String id, boolean takesTurns) {
-        Map<String, ReadResponse> reads = read(planned, takesTurns);
-        Landing landing = Landing.load(cluster, clusterId, planned.outcomes());
+    private Attempt attempt(Landing landing, String id, boolean takesTurns) {
+        Map<String, ReadResponse> reads = read(landing, takesTurns);
         List<Reversal> reversals = reverse(landing, entriesOf(reads), later::of);
         Transaction undo = transaction(
                 id,
@@ -269,6 +268,11 @@ public final class Undo {
     }
 
     private List<Reversal> reverse(Landing landing, Map<Key, Entry> entries, Function<Key, KeyWriters> writers) {
+        landing.writes().forEach((key, written) -> {
+            if (later.isErased(key, written.revision())) {
+                throw new Refusal(key + " has been erased since");
+            }
+        });
         landing.writes()
                 .forEach((key, written) -> writers.apply(key)
                         .inTheWayOf(written.revision(), written.write().hasDelta())
