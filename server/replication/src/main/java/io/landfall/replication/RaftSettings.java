@@ -15,6 +15,7 @@ import java.time.Duration;
 /// @param handBackShare for tests: the share of the fast path's steps that are given to MicroRaft for no reason
 /// @param indexedEntries about the most entries that the shared log keeps for others, since each takes heap. It
 ///     overrides `keptLogBytes` and `pinnedLogBytes`.
+/// @param steadyLeaders for tests: no peer is accused, and a leader is given up only after twelve missed heartbeats
 public record RaftSettings(
         Duration heartbeat,
         long heapLogBytes,
@@ -24,7 +25,8 @@ public record RaftSettings(
         long pinnedLogBytes,
         long copyBytesPerSecond,
         double handBackShare,
-        long indexedEntries) {
+        long indexedEntries,
+        boolean steadyLeaders) {
     private static final long MIB = 1 << 20;
     private static final long FULL_HEAP_BYTES = 3072 * MIB;
 
@@ -49,7 +51,8 @@ public record RaftSettings(
                 pinnedLogBytes,
                 copyBytesPerSecond,
                 handBackShare,
-                indexedEntriesBeside(heapLogBytes));
+                indexedEntriesBeside(heapLogBytes),
+                false);
     }
 
     /// The index takes 16 bytes an entry. It may have three times the heap of the entries, and 32 MiB at the least.
@@ -75,7 +78,8 @@ public record RaftSettings(
                 pinnedLogBytes,
                 copyBytesPerSecond,
                 handBackShare,
-                indexedEntriesBeside((long) (heapLogBytes * ((double) heapBytes / FULL_HEAP_BYTES))));
+                indexedEntriesBeside((long) (heapLogBytes * ((double) heapBytes / FULL_HEAP_BYTES))),
+                steadyLeaders);
     }
 
     /// So little log that a short test trims it, and makes members catch up from disk and by copy.

@@ -125,6 +125,15 @@ final class SettingsOptions {
     @Nullable
     Double handBackShare;
 
+    /// Keeps a busy machine from changing leaders under a scripted scene. Off, because a frozen leader then costs
+    /// 3 s and not a quarter of one, and a slow one keeps its groups. Turn it on only in tests that are not about
+    /// finding such nodes. See journal/chance-failures.md.
+    @Option(
+            names = "--steady-leaders",
+            hidden = true,
+            description = "Replaces no leader for being slow or for a pause.")
+    boolean steadyLeaders;
+
     @Option(names = "--depth", hidden = true, description = "The most rounds that a group has in flight.")
     int depth = USUAL.protocol().depth();
 
@@ -159,7 +168,8 @@ final class SettingsOptions {
                 within("--pinned-log", pinnedLogMiB, 1, 1 << 24) << MIB_SHIFT,
                 within("--copy-rate", copyMiBPerSecond, 1, 1 << 20) << MIB_SHIFT,
                 handBackShare == null ? sizes.handBackShare() : handBackShare,
-                sizes.indexedEntries());
+                sizes.indexedEntries(),
+                steadyLeaders);
         return new NodeSettings(
                 protocol,
                 raft,

@@ -53,7 +53,8 @@ class LogIndexLimitTest {
                         1L << 40,
                         100,
                         0,
-                        INDEXED_ENTRIES));
+                        INDEXED_ENTRIES,
+                        false));
         cluster.bootAll().awaitConvergence();
         return cluster;
     }
