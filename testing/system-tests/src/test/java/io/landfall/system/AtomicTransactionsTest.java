@@ -20,7 +20,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /// Atomic transactions over HTTP and the commands, and what operators see of one that is stuck.
 class AtomicTransactionsTest {
     @RegisterExtension
-    static final TestCluster cluster = new TestCluster(5);
+    static final TestCluster cluster = new TestCluster(5).withSteadyLeaders();
 
     private final String orders = cluster.newCollection("orders");
     private final String capacity = cluster.newCollection("capacity");

@@ -42,7 +42,7 @@ import site.ycsb.StringByteIterator;
 /// The benchmark's counting and checking. Nothing here is timed.
 class BenchTest {
     @RegisterExtension
-    static final TestCluster cluster = new TestCluster(5);
+    static final TestCluster cluster = new TestCluster(5).withSteadyLeaders();
 
     @ParameterizedTest
     @ValueSource(

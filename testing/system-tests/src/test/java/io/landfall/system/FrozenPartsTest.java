@@ -23,7 +23,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 @TwoRounds
 class FrozenPartsTest {
     @RegisterExtension
-    static final TestCluster cluster = new TestCluster(5);
+    static final TestCluster cluster = new TestCluster(5).withSteadyLeaders();
 
     private final Landfall landfall = cluster.client();
     private final String lanes = cluster.newCollection("lanes");

@@ -35,7 +35,7 @@ class GiveUpTest {
     void start() {
         nodes = LocalCluster.up(
                 folder.resolve("nodes"),
-                TestCluster.settings(5).withLedgerShards(1).withNodeOptions("--tiny-log"));
+                TestCluster.settings(5).withLedgerShards(1).withNodeOptions("--tiny-log", "--steady-leaders"));
     }
 
     @AfterEach
@@ -109,7 +109,10 @@ class GiveUpTest {
         Draft draft = new Draft().add("alive", "n", 1).put("dead", TestCluster.unique("k"), "x".repeat(1_000));
         var _ = client.async().submit(draft.build(TestCluster.unique("add"))).thenAcceptAsync(outcome -> {
             confirmed.addAndGet(outcome instanceof Outcome.Committed ? 1 : 0);
-            keepAdding(client);
+            // A closed client answers so at once, for ever.
+            if (!(outcome instanceof Outcome.Pending)) {
+                keepAdding(client);
+            }
         });
     }
 

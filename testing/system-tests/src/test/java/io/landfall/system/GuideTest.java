@@ -21,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 /// Runs the repair worker of `docs/building.md` as it is printed there.
 class GuideTest {
     @RegisterExtension
-    static final TestCluster cluster = new TestCluster(5);
+    static final TestCluster cluster = new TestCluster(5).withSteadyLeaders();
 
     private static final String PROGRAM = """
             import io.landfall.api.*;

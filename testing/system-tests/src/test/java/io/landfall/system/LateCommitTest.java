@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @TwoRounds
 class LateCommitTest {
     @RegisterExtension
-    static final TestCluster cluster = new TestCluster(5);
+    static final TestCluster cluster = new TestCluster(5).withSteadyLeaders();
 
     private final Landfall landfall = cluster.client();
     private final String orders = cluster.newCollection("orders");

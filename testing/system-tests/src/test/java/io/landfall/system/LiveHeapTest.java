@@ -93,10 +93,12 @@ class LiveHeapTest {
             byte[] value = new byte[1_000_000];
             for (String key : keys) {
                 Draft draft = new Draft().put(docs, key, value);
-                assertThat(cluster.client()
-                                .submit(draft.toBuilder(unique("doc"))
-                                        .setTimeout(seconds(60))
-                                        .build()))
+                assertThat(Retrying.pastElections(
+                                        cluster.client(),
+                                        draft.toBuilder(unique("doc"))
+                                                .setTimeout(seconds(60))
+                                                .build())
+                                .join())
                         .isInstanceOf(Outcome.Committed.class);
             }
         } finally {

@@ -38,7 +38,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 class NamesTest {
     @RegisterExtension
-    static final TestCluster cluster = new TestCluster(5);
+    static final TestCluster cluster = new TestCluster(5).withSteadyLeaders();
 
     private final Landfall landfall = cluster.client();
     private final String orders = cluster.newCollection("orders");

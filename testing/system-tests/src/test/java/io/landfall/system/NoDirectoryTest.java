@@ -23,7 +23,8 @@ class NoDirectoryTest {
     private static final int SHARDS = 2;
 
     @RegisterExtension
-    static final TestCluster cluster = new TestCluster(10, settings -> settings.withLedgerShards(SHARDS));
+    static final TestCluster cluster =
+            new TestCluster(10, settings -> settings.withLedgerShards(SHARDS)).withSteadyLeaders();
 
     private final LocalCluster nodes = cluster.nodes();
 

@@ -29,7 +29,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /// The directory is on the first.
 class NoMajorityTest {
     @RegisterExtension
-    static final TestCluster cluster = new TestCluster(7);
+    static final TestCluster cluster = new TestCluster(7).withSteadyLeaders();
 
     private static final List<Integer> LOST_NODES = List.of(2, 3, 4);
 

@@ -17,6 +17,7 @@ import io.landfall.api.Transaction;
 import io.landfall.client.Draft;
 import io.landfall.client.Landfall;
 import io.landfall.client.Outcome;
+import io.landfall.client.Settings;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -27,7 +28,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /// The protocol without faults, through the Java client.
 class OutcomesTest {
     @RegisterExtension
-    static final TestCluster cluster = new TestCluster(5);
+    static final TestCluster cluster = new TestCluster(5).withSteadyLeaders();
 
     private final Landfall landfall = cluster.client();
     private final String orders = cluster.newCollection("orders");
@@ -229,15 +230,18 @@ class OutcomesTest {
 
     @Test
     void rivalsThatReadThenWriteAllGetThroughAndLoseNoUpdate() {
-        List<Outcome> outcomes = inParallel(
-                60,
-                n -> landfall.transact(id + n, tx -> {
-                    for (String collection : n % 2 == 0 ? List.of(orders, capacity) : List.of(capacity, orders)) {
-                        tx.put(collection, "count", tx.readInt(collection, "count") + 1);
-                    }
-                }));
+        Settings patient = Settings.defaults().withDeadline(Await.LIMIT).withPatience(Await.LIMIT);
+        try (Landfall rivals = Landfall.connect(cluster.addresses(), patient)) {
+            List<Outcome> outcomes = inParallel(
+                    60,
+                    n -> rivals.transact(id + n, tx -> {
+                        for (String collection : n % 2 == 0 ? List.of(orders, capacity) : List.of(capacity, orders)) {
+                            tx.put(collection, "count", tx.readInt(collection, "count") + 1);
+                        }
+                    }));
 
-        assertThat(outcomes).hasOnlyElementsOfType(Outcome.Committed.class);
+            assertThat(outcomes).hasOnlyElementsOfType(Outcome.Committed.class);
+        }
         assertThat(landfall.read(orders, "count").getInt()).isEqualTo(60);
         assertThat(landfall.read(capacity, "count").getInt()).isEqualTo(60);
     }

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /// What an application and an operator see of a key that is asked for more than it can serve.
 class OverloadTest {
     @RegisterExtension
-    static final TestCluster cluster = new TestCluster(5);
+    static final TestCluster cluster = new TestCluster(5).withSteadyLeaders();
 
     @Test
     void aSaturatedKeyRefusesItsExcessByNameAndEveryOtherBookingCommits() {

@@ -30,7 +30,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 @TwoRounds
 class PartialsTest {
     @RegisterExtension
-    static final TestCluster cluster = new TestCluster(5);
+    static final TestCluster cluster = new TestCluster(5).withSteadyLeaders();
 
     private static final int SHORT_HOLD_SECONDS = 1;
 

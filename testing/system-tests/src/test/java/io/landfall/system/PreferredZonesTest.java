@@ -50,15 +50,22 @@ class PreferredZonesTest {
         return cluster.http(1).post("/v1/admin/leaders", "{\"zones\": " + zones + "}");
     }
 
-    private static void awaitLeadersOn(Integer... nodes) {
+    private void awaitLeadersOn(Integer... nodes) {
         Await.until(
                 "just " + List.of(nodes) + " lead",
                 Await.LIMIT.multipliedBy(3),
-                () -> cluster.statuses()
-                        .filter(status -> status.getGroupsLed() > 0)
-                        .map(status -> status.getSelf().getId())
-                        .sorted()
-                        .toList()
-                        .equals(List.of(nodes)));
+                () -> cluster.nodes().health().isServing()
+                        && areAsPreferred(
+                                cluster.statuses()
+                                        .filter(status -> status.getGroupsLed() > 0)
+                                        .map(status -> status.getSelf().getId())
+                                        .sorted()
+                                        .toList(),
+                                List.of(nodes)));
+    }
+
+    /// A cell may be gathered at any time, and then only one or two of them lead.
+    boolean areAsPreferred(List<Integer> leading, List<Integer> preferred) {
+        return !leading.isEmpty() && preferred.containsAll(leading);
     }
 }

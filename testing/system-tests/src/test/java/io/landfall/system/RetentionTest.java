@@ -13,7 +13,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 class RetentionTest {
     @RegisterExtension
-    static final TestCluster cluster = new TestCluster(5);
+    static final TestCluster cluster = new TestCluster(5).withSteadyLeaders();
 
     @Test
     void whatIsPastItsRetentionIsRefusedAlsoAfterACrashAndNoValueIsLost() {

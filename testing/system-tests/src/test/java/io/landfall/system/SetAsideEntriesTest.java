@@ -29,7 +29,7 @@ class SetAsideEntriesTest {
     private static final int SEGMENT_HEADER_BYTES = 36;
 
     @RegisterExtension
-    static final TestCluster cluster = new TestCluster(5);
+    static final TestCluster cluster = new TestCluster(5).withSteadyLeaders();
 
     @Test
     void aWriteAndAnOutcomeThatAreOnlyInLogEntriesAreListed(@TempDir Path folder) throws IOException {

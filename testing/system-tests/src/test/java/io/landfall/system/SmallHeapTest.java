@@ -27,7 +27,8 @@ class SmallHeapTest {
     private static final int KEYS = 10_000;
 
     @RegisterExtension
-    static final TestCluster CLUSTER = new TestCluster(5, settings -> settings.withJvmOptions("-Xmx256m"));
+    static final TestCluster CLUSTER =
+            new TestCluster(5, settings -> settings.withJvmOptions("-Xmx256m")).withSteadyLeaders();
 
     private final String collection = CLUSTER.newCollection("docs");
 

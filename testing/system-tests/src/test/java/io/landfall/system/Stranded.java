@@ -59,8 +59,9 @@ final class Stranded {
             BiConsumer<Draft, String> says) {
         Draft draft = new Draft().add(invoices, id, 950).add(capacity, id.replace("rival-", ""), 1, 0, 1);
         says.accept(draft, id);
-        return landfall.async()
-                .submit(draft.toBuilder(id)
+        return Retrying.pastElections(
+                landfall,
+                draft.toBuilder(id)
                         .setHold(seconds(holdSeconds))
                         .setTimeout(seconds(30))
                         .build());

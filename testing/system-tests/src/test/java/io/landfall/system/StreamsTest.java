@@ -35,7 +35,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /// The same streams through the Java client, gRPC and server-sent events, while nodes die under them.
 class StreamsTest {
     @RegisterExtension
-    static final TestCluster cluster = new TestCluster(5);
+    static final TestCluster cluster = new TestCluster(5).withSteadyLeaders();
 
     /// @param position resumes after it
     private record Item(String position, String transaction) {}

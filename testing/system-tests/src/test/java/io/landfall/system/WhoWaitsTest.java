@@ -22,7 +22,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /// Seven nodes hold groups on two sets of five. Without nodes 2, 3 and 4, one set has no majority and the other has.
 class WhoWaitsTest {
     @RegisterExtension
-    static final TestCluster cluster = new TestCluster(7);
+    static final TestCluster cluster = new TestCluster(7).withSteadyLeaders();
 
     private static final List<Integer> LOST_NODES = List.of(2, 3, 4);
     private static final int LONGEST_HOLD_SECONDS = 60;

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /// What `repairs`, `consume` and `name` promise in every client, and over plain HTTP. See `clients/conformance.md`.
 class WorkersConformanceTest {
     @RegisterExtension
-    static final TestCluster cluster = new TestCluster(5);
+    static final TestCluster cluster = new TestCluster(5).withSteadyLeaders();
 
     @RegisterExtension
     static final EveryClient every = new EveryClient();

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,6 +31,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Admins admins = new Admins(() -> confine(credentials()));
     private final Startup startup;
     private final Set<Integer> spoiled = ConcurrentHashMap.newKeySet();
+    private final Set<Long> pausedPids = new HashSet<>();
 
     private LocalCluster(Path dir) {
         try {
@@ -292,11 +294,34 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public void pause(int index) {
-        processes.signal(node(index), "STOP");
+        LocalNode node = node(index);
+        synchronized (pausedPids) {
+            pausedPids.add(node.pid());
+            processes.signal(node, "STOP");
+        }
     }
 
     public void resume(int index) {
-        processes.signal(node(index), "CONT");
+        LocalNode node = node(index);
+        synchronized (pausedPids) {
+            pausedPids.remove(node.pid());
+            processes.signal(node, "CONT");
+        }
+    }
+
+    /// As a busy machine does. It does not end a [#pause].
+    public void pauseFor(int index, Duration time) throws InterruptedException {
+        LocalNode node = node(index);
+        processes.signal(node, "STOP");
+        try {
+            Thread.sleep(time);
+        } finally {
+            synchronized (pausedPids) {
+                if (!pausedPids.contains(node.pid())) {
+                    processes.signal(node, "CONT");
+                }
+            }
+        }
     }
 
     /// Replaces the node's injected faults. Needs [LocalSettings#testFaults].
