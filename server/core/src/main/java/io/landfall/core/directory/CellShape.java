@@ -16,6 +16,9 @@ import java.util.stream.Collectors;
 /// - Among many small machines a cell is led *by role*: one node has the shards, and one the collections. Every
 ///   coordinator talks to every collection's leader, so far fewer packets carry the same messages.
 ///
+/// Under a heavy load a cell stays gathered only while its leader has room. It is then neither gathered nor given to
+/// another leader by choice.
+///
 /// Invariant: no constant load makes it change for ever. A cell that had to spread for its load rests twice as
 /// long each time, and after a few tries stays spread until that load has fallen. See `journal/leader-plan.md`.
 final class CellShape {
@@ -39,8 +42,13 @@ final class CellShape {
     /// A leader that is fuller than this may become full if its traffic changes only a little.
     private static final int ROOMY_PERCENT = 55;
 
-    /// Spreading costs seconds of cold code, so a leader first has this long to work off a burst or a pause.
+    /// Under a load that is not heavy, a leader has this long to work off a burst or a pause.
     private static final long FULL_NANOS = SECONDS.toNanos(5);
+
+    /// Transactions a second for each loop. The slowest leader that we have met carried nearly twice as many. Under a
+    /// heavier load, a leader that falls behind or is changed leaves a backlog that takes many seconds to work off.
+    /// See `journal/where-the-time-goes.md`.
+    private static final double SAFE_LOAD_OF_A_LOOP = 3_000;
 
     /// Of what the leader coordinates. A gathering's also has its share of the transactions that cross.
     private static final double LEAST_FUSED_SHARE = 0.9;
@@ -83,10 +91,12 @@ final class CellShape {
     private final long periodNanos;
     private final Spell unrewarding = new Spell();
     private final Spell full = new Spell();
+    private final Spell cramped = new Spell();
     private final Spell outdone = new Spell();
     private final Spell starved = new Spell();
     private final Spell suitable = new Spell();
     private double leastFusedShare = LEAST_FUSED_SHARE;
+    private double safeLoadOfALoop = SAFE_LOAD_OF_A_LOOP;
     private boolean isByRole;
     private long restNanos;
     private long narrowedNanos;
@@ -112,6 +122,8 @@ final class CellShape {
     static CellShape ofAGathering(NodeReports reports, long periodNanos, boolean mayHaveRested, long nowNanos) {
         CellShape shape = new CellShape(reports, periodNanos, false, mayHaveRested, nowNanos);
         shape.leastFusedShare = LEAST_FUSED_SHARE_OF_A_GATHERING;
+        // The nodes report only their whole load, and the gatherings' planner has its own limit.
+        shape.safeLoadOfALoop = Double.POSITIVE_INFINITY;
         return shape;
     }
 
@@ -166,7 +178,7 @@ final class CellShape {
         }
         if (before.isEmpty()) {
             List<Integer> order = plan.order(before, -1);
-            boolean hasRoom = order.stream().limit(2).allMatch(this::hasLoopsToLead);
+            boolean hasRoom = order.stream().limit(2).allMatch(node -> hasLoopsToLead(node) && !isHeavyFor(node, fit));
             leaderChanged(nowNanos);
             return mayNarrow(hasRoom && behind == 0, reports.transactions(fit), restNanos, nowNanos)
                     ? order
@@ -176,7 +188,7 @@ final class CellShape {
                 && nowNanos - leaderChangedNanos < MOVE_NANOS) {
             return before;
         }
-        List<Integer> order = plan.order(before, nextLeader(plan, before, nowNanos));
+        List<Integer> order = plan.order(before, nextLeader(plan, before, fit, nowNanos));
         if (!order.getFirst().equals(before.getFirst())) {
             leaderChanged(nowNanos);
         }
@@ -196,8 +208,20 @@ final class CellShape {
         return reports.vitals(node).loops() >= FEWEST_LOOPS;
     }
 
+    /// Whether the cell's load may be too much for that node, and spreading it would help.
+    private boolean isHeavyFor(int node, List<Node> fit) {
+        return hasSeveralMachines(fit)
+                && reports.transactions(fit)
+                        > safeLoadOfALoop * reports.vitals(node).loops();
+    }
+
+    /// Two rounds take more CPU than one, so they carry more only if they bring other machines' cores into use.
+    private static boolean hasSeveralMachines(List<Node> nodes) {
+        return nodes.stream().map(Node::machine).distinct().count() > 1;
+    }
+
     /// A node that has taken over from a lost leader keeps the cell, since a second move would gain nothing.
-    private int nextLeader(LeaderPlan plan, List<Integer> order, long nowNanos) {
+    private int nextLeader(LeaderPlan plan, List<Integer> order, List<Node> fit, long nowNanos) {
         int leader = order.getFirst();
         int deputy = order.get(1);
         int actual = plan.mainLeader();
@@ -216,7 +240,7 @@ final class CellShape {
         boolean isWorthATry = starved.hasLasted(isStarved(leader, plan), LASTING_NANOS, nowNanos)
                 && eligible.contains(deputy)
                 && reports.presentCapacity(leader) < LeaderPlan.CLEARLY_BETTER * reports.presentCapacity(deputy);
-        if ((isBetter || isWorthATry) && nowNanos - mayMoveNanos >= 0) {
+        if ((isBetter || isWorthATry) && !isHeavyFor(deputy, fit) && nowNanos - mayMoveNanos >= 0) {
             mayMoveNanos = nowNanos + BETWEEN_MOVES_NANOS;
             return deputy;
         }
@@ -240,13 +264,17 @@ final class CellShape {
     private boolean hasCeasedToPay(int leader, List<Node> nodes, long nowNanos) {
         List<Node> own = nodes.stream().filter(node -> node.id() == leader).toList();
         double transactions = reports.transactions(own);
-        // Two rounds take more CPU than one, so they carry more only if they bring other machines' cores into use.
-        boolean isFull = reports.vitals(leader).busiestLoopPercent() >= FULL_PERCENT
-                && nodes.stream().map(Node::machine).distinct().count() > 1;
+        int percent = reports.vitals(leader).busiestLoopPercent();
+        boolean isFull = percent >= FULL_PERCENT && hasSeveralMachines(nodes);
+        // Spreading is cheap only while there is no backlog.
+        boolean isCramped = cramped.hasLasted(
+                percent > ROOMY_PERCENT && isHeavyFor(leader, nodes) && nowNanos - leaderChangedNanos >= MOVE_NANOS,
+                LASTING_NANOS,
+                nowNanos);
         boolean fusesTooFew = transactions >= BUSY_TRANSACTIONS && reports.fused(own) < leastFusedShare * transactions;
         boolean isWarm = nowNanos - leaderChangedNanos >= WARMING_UP_NANOS;
         boolean isOutgrown = full.hasLasted(isWarm && isFull, FULL_NANOS, nowNanos);
-        return unrewarding.hasLasted(isWarm && fusesTooFew, LASTING_NANOS, nowNanos) || isOutgrown;
+        return unrewarding.hasLasted(isWarm && fusesTooFew, LASTING_NANOS, nowNanos) || isOutgrown || isCramped;
     }
 
     private void spreadFor(double load, long nowNanos) {

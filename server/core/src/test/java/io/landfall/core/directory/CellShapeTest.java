@@ -18,6 +18,7 @@ class CellShapeTest {
     private int withoutConvoys = -1;
     private int behind = -1;
     private int starved = -1;
+    private int usualPercent = 30;
     private int perSecond = 10_000;
     private int mostOfOneNode = Integer.MAX_VALUE;
     private double fusedShare = 1;
@@ -65,16 +66,53 @@ class CellShapeTest {
     }
 
     @Test
-    void aLoadThatIsTooMuchForOneNodeIsTriedThreeTimesAndAgainOnceItHasFallen() {
-        mostOfOneNode = 80_000;
-        perSecond = 90_000;
+    void aLightLoadThatIsTooMuchForOneNodeIsTriedThreeTimesAndAgainOnceItHasFallen() {
+        mostOfOneNode = 8_000;
+        perSecond = 9_000;
         Fleet fleet = fleet(5);
         fleet.runMinutes(120);
         assertThat(leaders).containsExactly(1, -1, 1, -1, 1, -1);
 
-        perSecond = 60_000;
+        perSecond = 6_000;
         fleet.runMinutes(5);
         assertThat(fleet.order()).isNotEmpty();
+    }
+
+    @Test
+    void aHeavyLoadIsSpreadBeforeItsLeaderIsFullAndGatheredOnlyOnceItIsLight() {
+        Fleet fleet = fleet(5);
+        perSecond = 30_000;
+        fleet.runMinutes(5);
+        assertThat(leaders).as("it has room").containsExactly(1);
+
+        usualPercent = 60;
+        fleet.runPeriods(4);
+        assertThat(leaders).containsExactly(1, -1);
+
+        usualPercent = 30;
+        perSecond = 20_000;
+        fleet.runMinutes(30);
+        fleet.startNewTerm();
+        fleet.runMinutes(30);
+        assertThat(leaders).containsExactly(1, -1);
+
+        perSecond = 10_000;
+        fleet.runMinutes(2);
+        assertThat(leaders).containsExactly(1, -1, 1);
+    }
+
+    @Test
+    void aHeavyLoadIsNotHandedToTheDeputyByChoice() {
+        Fleet fleet = fleet(5);
+        perSecond = 30_000;
+        fleet.runMinutes(1);
+        stolenPercent[1] = 30;
+        fleet.runMinutes(1);
+        assertThat(leaders).containsExactly(1);
+
+        starved = 1;
+        fleet.runPeriods(4);
+        assertThat(leaders).containsExactly(1, -1);
     }
 
     /// A neighbour takes its CPU, which shows as no steal.
@@ -113,13 +151,13 @@ class CellShapeTest {
     }
 
     @Test
-    void aLeaderThatIsFullForAFewSecondsKeepsItsCell() {
-        mostOfOneNode = 80_000;
+    void aLeaderThatALightLoadFillsForAFewSecondsKeepsItsCell() {
+        mostOfOneNode = 11_000;
         Fleet fleet = fleet(5);
         fleet.runMinutes(1);
-        perSecond = 90_000;
+        perSecond = 12_000;
         fleet.runPeriods(4);
-        perSecond = 60_000;
+        perSecond = 10_000;
         fleet.runMinutes(1);
         assertThat(leaders).hasSize(1);
     }
@@ -185,7 +223,7 @@ class CellShapeTest {
         return new Vitals(
                 loops[node],
                 stolenPercent[node],
-                node != leader ? 30 : perSecond > mostOfOneNode ? 100 : node == starved ? 95 : 30,
+                node != leader ? 30 : perSecond > mostOfOneNode ? 100 : node == starved ? 95 : usualPercent,
                 node == behind ? List.of(node) : List.of(),
                 node != withoutConvoys,
                 fused,
