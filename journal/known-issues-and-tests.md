@@ -26,6 +26,7 @@ An entry that is not named below has a test that runs and is expected to fail, s
 
 - One group without a majority can stop the others. `ConvoyRecoveryTest` shows it.
 - A ledger shard that was given up ends backups, snapshots and erasures.
+- `restore --collection` refuses a cut if it cannot read every change since.
 - An earlier release's backup cannot be verified.
 - After a restore, a name from after the backup's end runs as new, and some undone commits can only be counted.
 - The wrong answers that remain until an upgrade is finalized.
