@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
-"""Measures PostgreSQL and Landfall on this machine in one sitting, on Tidewell's bookings.
+"""Measures PostgreSQL, MongoDB and Landfall on this machine in one sitting, on Tidewell's bookings.
 
-For each it finds the median wait at 5,000 a second, and the highest of the given rates at which p99 is at most 100 ms.
-Both have five servers, and a commit waits for three disks. Every answer is checked. See RESULTS.md.
+For each it prints the waits at the given rates, and the highest of those at which p99 is at most 100 ms.
+All keep five copies, and a commit waits for three disks. Every answer is checked. See RESULTS.md.
 
-It needs PostgreSQL 15 or later (Debian: apt-get install postgresql), Maven, a JDK 25 in JAVA_HOME and 30 GB of disk.
+It needs PostgreSQL 15 or later (Debian: apt-get install postgresql), MongoDB 8 or later (conda-forge: mongodb),
+Maven, a JDK 25 in JAVA_HOME and 30 GB of disk.
 It installs nothing, apart from what Maven fetches into its own repository.
 """
 import argparse
@@ -23,7 +24,6 @@ from typing import NamedTuple
 HERE = pathlib.Path(__file__).resolve().parent
 TOOLS = HERE.parent
 LIMIT_MS = 100
-LIGHT_RATE = 5_000
 WAL_BYTES_PER_BOOKING = 1_500
 
 
@@ -33,7 +33,7 @@ class Step(NamedTuple):
     p99_ms: float
     served: float
     cpu_ms: float
-    note: str = ""
+    steal_cores: float
 
     def holds(self):
         return self.p99_ms <= LIMIT_MS and self.served >= 0.9999
@@ -41,7 +41,7 @@ class Step(NamedTuple):
     def show(self, system):
         p99 = "never" if self.p99_ms >= 1e9 else f"{self.p99_ms:.1f}"
         print(f"{system:10} {self.rate:6}/s  p50 {self.p50_ms:6.1f}  p99 {p99:>7}  served {self.served:7.2%}  "
-              f"CPU {self.cpu_ms:.2f} ms  {self.note}", flush=True)
+              f"CPU {self.cpu_ms:.2f} ms  steal {self.steal_cores:.2f}", flush=True)
         return self
 
 
@@ -57,13 +57,14 @@ def require_postgres():
     print(version + spare, flush=True)
 
 
-def steal_seconds():
-    return int(pathlib.Path("/proc/stat").read_text().split()[8]) / 100
+def require_mongodb():
+    if not (shutil.which("mongod") and shutil.which("mongos")):
+        sys.exit("mongod and mongos were not found. Install them (conda-forge: mongodb), or leave MongoDB out with --only.")
+    print("MongoDB", subprocess.check_output(["mongod", "--version"], text=True).splitlines()[0], flush=True)
 
 
-def postgres(args):
-    """One cluster takes a warm-up and then every step, in rising order, so that overload comes last."""
-    steps = [(15_000, 5), (LIGHT_RATE, args.seconds), *((rate, args.seconds) for rate in args.postgres_rates)]
+def replay(system, script, steps, settings):
+    """One cluster takes every step of (rate, seconds) in turn. The first is a warm-up, and overload should come last."""
     with tempfile.TemporaryDirectory() as folder:
         traces = [pathlib.Path(folder) / f"{nth}.jsonl" for nth in range(len(steps))]
         writers = []
@@ -73,42 +74,48 @@ def postgres(args):
                 writers.append(subprocess.Popen([TOOLS / "tidewell.py", *map(str, options)], stdout=out))
         if any([writer.wait() for writer in writers]):
             sys.exit("The traces could not be written.")
-        wal_mb = sum(rate * seconds for rate, seconds in steps) * WAL_BYTES_PER_BOOKING // 2**20 + 256
-        steal = steal_seconds()
-        run = subprocess.run([HERE / "run-postgres.sh", "--drain-s=1", *traces], stdout=subprocess.PIPE, text=True,
-                             env={"WAL_MB": str(wal_mb), **os.environ}, check=False)
+        run = subprocess.run([HERE / script, "--drain-s=1", *traces], stdout=subprocess.PIPE, text=True,
+                             env={**settings, **os.environ}, check=False)
     if run.returncode:
-        sys.exit(run.stdout + "PostgreSQL's run failed.")
-    reports = [dict(re.findall(r"(\w+)=([\d.]+)", line)) for line in run.stdout.splitlines() if "p99_ms=" in line]
-    found = [Step(rate, float(report["p50_ms"]), float(report["p99_ms"]), float(report["committed"]) / 100,
-                  float(report["cpu_ms_per_commit"])).show("PostgreSQL")
-             for (rate, _), report in zip(steps[1:], reports[1:], strict=True)]
-    print(f"The host withheld {steal_seconds() - steal:.0f} core-seconds meanwhile.")
-    return found
+        sys.exit(run.stdout + f"{system}'s run failed.")
+    reports = [dict(re.findall(r"(\w+)=(\w[\w.]*)", line)) for line in run.stdout.splitlines() if "p99_ms=" in line]
+    return [Step(rate, float(report["p50_ms"]), float(report["p99_ms"]), float(report["committed"]) / 100,
+                 float(report["cpu_ms_per_commit"]), float(report["steal_cores"])).show(system)
+            for (rate, _), report in zip(steps[1:], reports[1:], strict=True)]
+
+
+def postgres(args):
+    steps = [(15_000, 5), *((rate, args.seconds) for rate in args.postgres_rates)]
+    wal_mb = sum(rate * seconds for rate, seconds in steps) * WAL_BYTES_PER_BOOKING // 2**20 + 256
+    return replay("PostgreSQL", "run-postgres.sh", steps, {"WAL_MB": str(wal_mb)})
+
+
+def mongodb(args):
+    steps = [(args.mongodb_rates[0], 10), *((rate, args.seconds) for rate in args.mongodb_rates)]
+    return replay("MongoDB", "run-mongodb.sh", steps, {})
 
 
 def landfall(args):
-    """A fresh cluster for each step, until one does not hold."""
+    """A fresh cluster for each step."""
     found = []
-    for rate in [LIGHT_RATE, *args.landfall_rates]:
-        options = ["--rate", rate, "--ramp", args.warmup / 2, "--warmup", args.warmup, "--seconds", args.warmup + args.seconds]
+    for rate in args.landfall_rates:
+        options = ["--rate", rate, "--ramp", args.warmup / 2, "--warmup", args.warmup, "--seconds", args.warmup + args.seconds,
+                   "--replicas-every", 30]
         run = subprocess.run([TOOLS / "measure.sh", "--json", *map(str, options)], capture_output=True, text=True, check=False)
         if run.returncode:
             sys.exit(run.stderr[-1000:] + run.stdout + "Landfall's run failed.")
         result = json.loads(next(line for line in run.stdout.splitlines() if line.startswith("{")))
         found.append(Step(rate, result["p50_ms"], result["p99_ms"], result["committed"] / result["offered"],
-                          result["server_cpu_ms_per_booking"], f"steal {result['most_steal_cores']:.2f}").show("Landfall"))
-        if not found[-1].holds():
-            break
+                          result["server_cpu_ms_per_booking"], result["most_steal_cores"]).show("Landfall"))
     return found
 
 
 def summarise(system, rounds):
     highest = [max((step.rate for step in steps if step.holds()), default=0) for steps in rounds]
-    held, median = statistics.median_low(highest), statistics.median(steps[0].p50_ms for steps in rounds)
+    median = statistics.median(steps[0].p50_ms for steps in rounds)
     untried = " No higher rate was tried." if all(steps[-1].holds() for steps in rounds) else ""
-    print(f"{system} holds {held}/s (each round: {highest}), and its median at {LIGHT_RATE}/s is {median:.1f} ms.{untried}")
-    return held, median
+    print(f"{system} holds {statistics.median_low(highest)}/s (each round: {highest}), "
+          f"and its median at {rounds[0][0].rate}/s is {median:.1f} ms.{untried}")
 
 
 def rates(text):
@@ -117,22 +124,23 @@ def rates(text):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--rounds", type=int, default=3, help="the two take turns so many times")
+    parser.add_argument("--rounds", type=int, default=3, help="the systems take turns so many times")
     parser.add_argument("--seconds", type=int, default=10, help="measured at each rate")
-    parser.add_argument("--warmup", type=int, default=20, help="for Landfall's compiler, before each step")
-    parser.add_argument("--postgres-rates", type=rates, default="18000,20000,22000,24000,26000")
-    parser.add_argument("--landfall-rates", type=rates, default="30000,40000,50000,57500,65000")
-    parser.add_argument("--only", choices=["postgres", "landfall"])
+    parser.add_argument("--warmup", type=int, default=16, help="for Landfall's compiler, before each step")
+    parser.add_argument("--postgres-rates", type=rates, default="5000,15000,22000,30000")
+    parser.add_argument("--mongodb-rates", type=rates, default="500,1000,2000,3000")
+    parser.add_argument("--landfall-rates", type=rates, default="5000,15000,22000,30000,45000,60000")
+    parser.add_argument("--only", choices=["postgres", "mongodb", "landfall"], action="append", help="may be repeated")
     args = parser.parse_args()
-    systems = {name: measure for name, measure in {"PostgreSQL": postgres, "Landfall": landfall}.items()
-               if args.only in (None, measure.__name__)}
+    systems = {name: measure for name, measure in {"PostgreSQL": postgres, "MongoDB": mongodb, "Landfall": landfall}.items()
+               if not args.only or measure.__name__ in args.only}
     if "PostgreSQL" in systems:
         require_postgres()
+    if "MongoDB" in systems:
+        require_mongodb()
     rounds = [{name: measure(args) for name, measure in systems.items()} for _ in range(args.rounds)]
-    results = [summarise(name, [found[name] for found in rounds]) for name in systems]
-    if len(results) == 2 and results[0][0]:
-        (their_rate, their_median), (our_rate, our_median) = results
-        print(f"Landfall holds {our_rate / their_rate:.2f} times the rate, and its median is {our_median / their_median:.1f} times as long.")
+    for name in systems:
+        summarise(name, [found[name] for found in rounds])
 
 
 if __name__ == "__main__":
