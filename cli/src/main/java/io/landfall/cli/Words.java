@@ -105,11 +105,17 @@ final class Words {
                 : of(part.getReason()) + (part.getKey().isEmpty() ? "" : " at " + part.getKey());
     }
 
-    /// Stored data must not be able to drive a terminal, or break a table.
+    /// Stored data must not be able to drive a terminal, break a table, hide, or turn its neighbours round.
     static String printable(String text) {
         StringBuilder safe = new StringBuilder();
-        text.chars()
-                .forEach(next -> safe.append(Character.isISOControl(next) ? "\\x%02x".formatted(next) : (char) next));
+        text.codePoints().forEach(next -> {
+            switch (Character.getType(next)) {
+                case Character.CONTROL -> safe.append("\\x%02x".formatted(next));
+                case Character.FORMAT, Character.LINE_SEPARATOR, Character.PARAGRAPH_SEPARATOR ->
+                    Character.toString(next).chars().forEach(unit -> safe.append("\\u%04x".formatted(unit)));
+                default -> safe.appendCodePoint(next);
+            }
+        });
         return safe.toString();
     }
 

@@ -10,6 +10,15 @@ import org.junit.jupiter.api.Test;
 
 class WordsTest {
     @Test
+    void textCannotSteerATerminalHideOrTurnItsNeighboursRound() {
+        int[] unseen = {0x1b, 0x9b, 0x202e, 0x2066, 0x200b, 0x2028, 0xe0041};
+        String ordinary = "Köln 東京 שלום 🚚";
+
+        assertThat(Words.printable(ordinary + new String(unseen, 0, unseen.length)))
+                .isEqualTo(ordinary + "\\x1b\\x9b\\u202e\\u2066\\u200b\\u2028\\udb40\\udc41");
+    }
+
+    @Test
     void aKeyAndAWriteAreShownWithTheirExpiry() throws TextFormat.ParseException {
         String fields = """
                 int: 2 expiry { ttl { seconds: 900 } deadline { seconds: 1800000000 } withheld_adds: 1
