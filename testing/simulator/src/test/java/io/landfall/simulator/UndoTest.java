@@ -113,6 +113,20 @@ class UndoTest {
     }
 
     @Test
+    void aFifthUndoIsRefusedAsOneTooMany() {
+        commit("job", a(add("n", 1)));
+        for (int undos = 0; undos < 4; undos++) {
+            assertThat(undo("job" + "~undo".repeat(undos)))
+                    .singleElement()
+                    .asString()
+                    .endsWith(": undone");
+        }
+
+        assertThat(undo("job")).singleElement().asString().contains("takes 4 undos at most");
+        assertThat(scene.counter("a")).isEqualTo(1);
+    }
+
+    @Test
     void aJobThatWroteOneKeyManyTimesIsUndoneFromItsEnd() {
         commit("before", a(Scene.put("n", 7, "")));
         commit("job-1", a(add("n", 1)));
