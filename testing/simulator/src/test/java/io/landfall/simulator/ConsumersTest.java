@@ -264,6 +264,21 @@ class ConsumersTest {
     }
 
     @Test
+    void aRescanIsBehindByTheKeysThatItHasYetToPass() {
+        retain(30);
+        scene.commit(part("a", put("in/1", 1, "") + put("in/2", 1, "") + put("in/3", 1, "") + put("other", 1, "")));
+        scene.pass(100);
+        Copy copy = new Copy(scene, 1);
+        assertThat(copy.commit(copy.nextBatch())).isTrue();
+        assertThat(listed(scene).getBehind()).isEqualTo(2);
+        write("in/4", 1);
+        assertThat(listed(scene).getBehind()).isEqualTo(4);
+
+        assertThat(copy.drain()).hasSize(3);
+        assertThat(listed(scene).getBehind()).isZero();
+    }
+
+    @Test
     void aRescanThatIsOvertakenInItsTurnRepeatsNoKeyAndMissesNone() {
         retain(30);
         scene.commit(part(

@@ -32,12 +32,7 @@ record Batch(List<Change> changes, ConsumerPlace beyond, int passed) {
             Steps steps, String name, ConsumerPlace place, int most, int page, com.google.protobuf.Duration wait) {
         Call.Builder call = Call.newBuilder();
         if (place.hasRescan()) {
-            call.getScanBuilder()
-                    .setCollection(place.getCollection())
-                    .setPrefix(place.getPrefix())
-                    .setStart(place.getRescan().getStart())
-                    .setLimit(page)
-                    .setCluster(positionOf(place).cluster());
+            call.setScan(keysAfter(place).setLimit(page));
         } else {
             call.setChanges(changesAfter(place).setLimit(page).setWait(wait).setDetail(true));
         }
@@ -48,6 +43,15 @@ record Batch(List<Change> changes, ConsumerPlace beyond, int passed) {
                     ? ofKeys(answer.getScan(), most, beyond)
                     : ofChanges(Steps.unlessFailed(answer).getChanges(), most, beyond);
         });
+    }
+
+    /// Those that its rescan has yet to pass.
+    static ScanRequest.Builder keysAfter(ConsumerPlace place) {
+        return ScanRequest.newBuilder()
+                .setCollection(place.getCollection())
+                .setPrefix(place.getPrefix())
+                .setStart(place.getRescan().getStart())
+                .setCluster(positionOf(place).cluster());
     }
 
     static ChangesRequest.Builder changesAfter(ConsumerPlace place) {

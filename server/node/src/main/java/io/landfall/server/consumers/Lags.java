@@ -30,6 +30,8 @@ record Lags(Steps steps, Catalog catalog) {
     /// Each costs two calls.
     private static final int MOST_IN_A_COLLECTION = 1_000;
 
+    private static final int MOST_KEYS_COUNTED = 1_000;
+
     CompletableFuture<ListConsumersResponse> ofAll() {
         return steps.ask(Call.newBuilder().setListCollections(ListCollectionsRequest.getDefaultInstance()))
                 .thenCompose(answer -> all(answer.getCollections().getCollectionsList().stream()
@@ -102,9 +104,19 @@ record Lags(Steps steps, Catalog catalog) {
                     Batch.requireNoGap(place.name(), answer);
                     return withLag(consumer, Steps.unlessFailed(answer).getChanges());
                 })
+                .thenCompose(listed -> value.hasRescan() ? withKeysLeft(listed) : completedFuture(listed))
                 .exceptionally(
                         thrown -> consumer.setProblem(Steps.failureOf(thrown).getMessage())
                                 .build());
+    }
+
+    private CompletableFuture<Consumer> withKeysLeft(Consumer consumer) {
+        return steps.withHalfTheTime()
+                .ask(Call.newBuilder()
+                        .setScan(Batch.keysAfter(consumer.getPlace()).setLimit(MOST_KEYS_COUNTED)))
+                .thenApply(answer -> consumer.toBuilder()
+                        .setBehind(consumer.getBehind() + answer.getScan().getEntriesCount())
+                        .build());
     }
 
     /// A change has no time, but its transaction's outcome has.
