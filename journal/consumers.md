@@ -80,3 +80,12 @@ No wrong answer was found. The Python client stored the `repr` of an error as a 
 "One always gets on" holds only for a handler that ends within the client's deadline. A slower one is stuck, with an error that blames the nodes. The manual now says so.
 
 Not tried: the Java and Node.js loops, the console in a browser, network partitions, and a repair while nodes fail.
+
+## Slow handlers, and repairs that hang
+
+A handler that outlasted the deadline ran again with the same deadline, for ever. Now a batch has the deadline plus the time that the last one took. That needs no setting, grows until it is enough, and falls back after one quick batch.
+No deadline at all would have been simpler, but a batch that waits for a dead collection would then never be shown as stuck.
+
+Eight repairs that hung filled a pool. A thread cannot be taken back from an application's function, so a repair now gives up its place in the pool after 2 s, and goes on. In an outage, each pool then has about 120 calls open at the default deadline, where it had 8.
+
+A rescan has no changes to count, so a stuck one was listed as 0 behind. The list now adds one page of the keys that are left.

@@ -22,15 +22,17 @@ export type Handler = (tx: Tx, change: Change) => unknown;
 /** What a worker needs of its client. */
 export interface Client {
   page(request: Request): Promise<Answer>;
-  transact(name: string, body: Body): Promise<Outcome>;
+  /** @param extraMs is added to the deadline */
+  transact(name: string, body: Body, extraMs?: number): Promise<Outcome>;
   closed: AbortSignal;
 }
 
 const WAIT = durationFromMs(1000);
 const AT_ONCE = 8;
+const SLOW_MS = 2000;
 const LONGEST_PAUSE_MS = 300_000;
 
-/** Runs tasks in the order that they come, a few at a time. */
+/** Runs tasks in the order that they come, a few at a time. A slow one gives up its place. */
 class Pool {
   readonly #waiting = new Set<() => Promise<void>>();
   #running = 0;
@@ -44,7 +46,7 @@ class Pool {
       this.#running++;
       for (const next of this.#waiting) {
         this.#waiting.delete(next);
-        await (this.ended.aborted ? undefined : next());
+        await (this.ended.aborted ? undefined : Promise.race([next(), sleep(SLOW_MS, undefined, { ref: false })]));
       }
       this.#running--;
     }
@@ -111,18 +113,22 @@ export function runConsumer(
 ): Promise<void> {
   const copy = newCallId();
   let last: { state?: Uint8Array; failure?: string; gaveUp?: boolean } = {};
+  // The next batch has so much longer than the deadline, or a slow handler could never commit.
+  let lastBatchMs = 0;
   return untilClosed(client, async () => {
     const value = { ...source, copy, wait: WAIT, ...last };
     const next = expect("consume", await client.page({ case: "consume", value }));
     last = { state: next.state };
     if (next.changes.length > 0) {
+      const began = performance.now();
       const [failure, gaveUp] = await client
-        .transact(next.transaction, (tx) => handle(tx, next, handler))
+        .transact(next.transaction, (tx) => handle(tx, next, handler), lastBatchMs)
         .then(
           ({ outcome, reason, message }) =>
             [outcome === Kind.COMMITTED ? undefined : message, reason === Reason.DECLINED] as const,
           (error: unknown) => [describe(error), false] as const,
         );
+      lastBatchMs = performance.now() - began;
       if (failure !== undefined && !client.closed.aborted) {
         warn(`A batch of the consumer '${source.name}' did not commit`, failure);
         last = { ...last, failure: shortened(failure), gaveUp };

@@ -45,7 +45,9 @@ function replaceable(t: TestContext, { hasDirectory = true } = {}): Promise<Land
           cut: { cursor: cluster, time: "2027-01-01T00:00:00Z", collections: [{ collection: "c", through: 5 }] },
         };
       case "catchUp":
-        return request.value.cluster === cluster ? { catchUp: { done: true } } : { failure: { code: status.OUT_OF_RANGE } };
+        return request.value.cluster === cluster
+          ? { catchUp: { done: true } }
+          : { failure: { code: status.OUT_OF_RANGE } };
       case "changes":
         return (request.value.cluster || cluster) === cluster
           ? { changes: { cluster, revision: 5, changes: [{ revision: Number(request.value.after) + 1 }] } }
@@ -55,6 +57,29 @@ function replaceable(t: TestContext, { hasDirectory = true } = {}): Promise<Land
     }
   });
 }
+
+test("eight repairs that hang do not keep a ninth from starting", async (t) => {
+  const events = Array.from({ length: 9 }, (_, n) => ({
+    partial: { outcome: "PARTIAL", id: `p${n}`, repairName: `p${n}~repair` },
+  }));
+  const landfall = await clientOf(t, (request): JsonObject => {
+    return request.case === "partialFeed"
+      ? { partialFeed: { cursor: "end", events: request.value.cursor ? [] : events } }
+      : { failure: { code: status.NOT_FOUND } };
+  });
+  const started = new Set<string>();
+  // A call that is still open would keep this process alive.
+  const ended = new Promise((resolve) => t.after(resolve));
+  await landfall.repairs({
+    "": (_, partial) => {
+      if (started.add(partial.id).size === events.length) {
+        landfall.close();
+      }
+      return ended;
+    },
+  });
+  assert.equal(started.size, events.length);
+});
 
 const refused = (call: Promise<unknown>) => assert.rejects(call, { code: status.OUT_OF_RANGE });
 

@@ -16,6 +16,7 @@ from landfall.v1 import landfall_pb2 as pb
 
 _LOG = logging.getLogger("landfall")
 _AT_ONCE = 8
+_SLOW_SECONDS = 2
 _LONGEST_PAUSE_SECONDS = 300
 _STEP_SECONDS = 0.1
 
@@ -33,7 +34,8 @@ class Client(NamedTuple):
 
     nodes: Nodes
     call: Callable[[pb.Call], Awaitable[pb.Answer]]
-    transact: Callable[[str, Callable[[Any], Awaitable[None]]], Awaitable[Outcome]]
+    transact: Callable[[str, Callable[[Any], Awaitable[None]], float], Awaitable[Outcome]]
+    """The last argument is added to the deadline."""
     run: Callable[..., Awaitable[None]]
     """Calls an application's function with these arguments."""
     spawn: Callable[[Coroutine[Any, Any, None]], Worker]
@@ -45,32 +47,49 @@ class _Try(NamedTuple):
     due: float = 0
 
 
+class _Place:
+    """A worker's place in its pool. A slow repair gives it up, so those that hang cannot fill the pool."""
+
+    def __init__(self) -> None:
+        self.renew()
+
+    def renew(self) -> None:
+        self._until = monotonic() + _SLOW_SECONDS
+
+    def is_held(self) -> bool:
+        return monotonic() < self._until
+
+
 class _Pool:
-    """Threads share only its queue, whose `append` and `popleft` are atomic."""
+    """Threads share only the places and its queue, whose `append` and `popleft` are atomic."""
 
     def __init__(self, client: Client, repair: Callable[[_Try], Awaitable[None]]) -> None:
         self.waiting: deque[_Try] = deque()
         self._client = client
         self._repair = repair
-        self._workers: list[Worker] = []
+        self._workers: dict[_Place, Worker] = {}
 
     def start_workers(self) -> None:
-        self._workers = [worker for worker in self._workers if not worker.done()]
-        wanted = min(len(self.waiting), _AT_ONCE - len(self._workers))
-        self._workers += [self._client.spawn(self._work()) for _ in range(wanted)]
+        self._workers = {place: worker for place, worker in self._workers.items() if not worker.done()}
+        for _ in range(min(len(self.waiting), _AT_ONCE - sum(place.is_held() for place in self._workers))):
+            place = _Place()
+            self._workers[place] = self._client.spawn(self._work(place))
 
     def end(self) -> None:
         self.waiting.clear()
-        for worker in self._workers:
+        for worker in self._workers.values():
             worker.cancel()
 
-    async def _work(self) -> None:
+    async def _work(self, place: _Place) -> None:
         while True:
+            place.renew()
             try:
                 next_try = self.waiting.popleft()
             except IndexError:
                 return
             await self._repair(next_try)
+            if not place.is_held():
+                return
 
 
 class Repairs:
@@ -121,7 +140,7 @@ class Repairs:
             await self._client.run(self._by_label[partial.label], tx, partial)
 
         try:
-            outcome = await self._client.transact(partial.repair_name, function)
+            outcome = await self._client.transact(partial.repair_name, function, 0)
         except Exception as error:
             failure = _in_words(error)
         else:
@@ -145,6 +164,8 @@ async def consume(client: Client, request: pb.ConsumeRequest, handler: Callable[
     call = pb.Call(consume=request)
     request = call.consume
     request.copy, request.wait.seconds = new_call_id(), 1
+    # The next batch has so much longer than the deadline, or a slow handler could never commit.
+    last_batch_seconds = 0.0
 
     async def handle(batch: pb.ConsumeResponse) -> None:
         async def function(tx: Any) -> None:
@@ -155,7 +176,7 @@ async def consume(client: Client, request: pb.ConsumeRequest, handler: Callable[
                     await client.run(handler, tx, change_of(change, change.cursor))
 
         try:
-            outcome = await client.transact(batch.transaction, function)
+            outcome = await client.transact(batch.transaction, function, last_batch_seconds)
             if isinstance(outcome, Committed):
                 return
             request.failure, request.gave_up = outcome.message, _gave_up(outcome)
@@ -165,10 +186,13 @@ async def consume(client: Client, request: pb.ConsumeRequest, handler: Callable[
             _LOG.warning("A batch of the consumer %r did not commit: %r", request.name, request.failure)
 
     async def step() -> None:
+        nonlocal last_batch_seconds
         batch = (await client.call(call)).consume
         request.state, request.failure, request.gave_up = batch.state, "", False
         if batch.changes:
+            began = monotonic()
             await handle(batch)
+            last_batch_seconds = monotonic() - began
         await _pause(client, batch.pause_micros / 1e6)
 
     await _until_closed(client, step)

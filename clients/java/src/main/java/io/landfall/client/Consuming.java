@@ -15,6 +15,9 @@ final class Consuming {
     private final ConsumeRequest.Builder request;
     private final BiConsumer<Tx, Change> handler;
 
+    /** The next batch has so much longer than the deadline, or a slow handler could never commit. */
+    private long lastBatchNanos;
+
     Consuming(Landfall landfall, ConsumeRequest.Builder request, BiConsumer<Tx, Change> handler) {
         this.landfall = landfall;
         this.request =
@@ -26,14 +29,16 @@ final class Consuming {
         ConsumeResponse next = landfall.page(AsyncLandfall::consume, request.build());
         request.setState(next.getState()).clearFailure().clearGaveUp();
         if (next.getChangesCount() > 0) {
+            long began = System.nanoTime();
             handle(next);
+            lastBatchNanos = System.nanoTime() - began;
         }
         Workers.pause(landfall, next.getPauseMicros());
     }
 
     private void handle(ConsumeResponse batch) {
         try {
-            Outcome outcome = landfall.transact(batch.getTransaction(), tx -> {
+            Outcome outcome = landfall.withMoreTime(lastBatchNanos).transact(batch.getTransaction(), tx -> {
                 if (tx.read(batch.getPlaceCollection(), batch.getPlaceKey())
                         .getBytes()
                         .equals(batch.getBefore())) {

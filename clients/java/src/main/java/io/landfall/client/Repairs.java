@@ -6,24 +6,32 @@ import io.landfall.api.PartialFeedRequest;
 import io.landfall.api.PartialFeedResponse;
 import io.landfall.api.Reason;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 
 /**
  * One call of {@code repairs}. It keeps no place and takes no lock, since the ledger lets one repair land. Retries have
- * threads of their own, so partials that keep failing, however slowly, delay no new one.
+ * a pool of their own, so partials that keep failing, however slowly, delay no new one. A slow repair gives up its place
+ * in its pool, so those that hang cannot fill it.
  */
 final class Repairs {
-    private static final int THREADS = 8;
+    private static final int AT_ONCE = 8;
+    private static final long SLOW_SECONDS = 2;
     private static final long LONGEST_PAUSE_SECONDS = 300;
 
     private final Landfall landfall;
     private final Map<String, BiConsumer<Tx, Outcome.Partial>> byLabel;
     private final ScheduledExecutorService firstTries = newPool();
     private final ScheduledExecutorService retries = newPool();
+    private final ExecutorService running = Executors.newCachedThreadPool(Repairs::newThread);
 
     Repairs(Landfall landfall, Map<String, BiConsumer<Tx, Outcome.Partial>> byLabel) {
         if (byLabel.isEmpty()) {
@@ -40,6 +48,7 @@ final class Repairs {
         } finally {
             firstTries.shutdownNow();
             retries.shutdownNow();
+            running.shutdownNow();
         }
     }
 
@@ -60,10 +69,18 @@ final class Repairs {
             var partial = new Outcome.Partial(event.getPartial());
             BiConsumer<Tx, Outcome.Partial> function = byLabel.get(partial.label());
             if (function != null) {
-                firstTries.execute(() -> repair(partial, function, 1));
+                firstTries.execute(() -> start(partial, function, 1));
             }
         }
         request.setCursor(page.getCursor());
+    }
+
+    private void start(Outcome.Partial partial, BiConsumer<Tx, Outcome.Partial> function, long pauseSeconds) {
+        try {
+            running.submit(() -> repair(partial, function, pauseSeconds)).get(SLOW_SECONDS, TimeUnit.SECONDS);
+        } catch (ExecutionException | InterruptedException | RejectedExecutionException | TimeoutException unused) {
+            // A repair reports its own failure, and a slow one goes on. The other two mean that the loop has ended.
+        }
     }
 
     private void repair(Outcome.Partial partial, BiConsumer<Tx, Outcome.Partial> function, long pauseSeconds) {
@@ -92,18 +109,17 @@ final class Repairs {
         if (!landfall.isClosed() && !retries.isShutdown()) {
             Workers.warn("The repair of '" + partial.id() + "' will be tried again: " + failure, thrown);
             long next = Math.min(2 * pauseSeconds, LONGEST_PAUSE_SECONDS);
-            var unused = retries.schedule(() -> repair(partial, function, next), pauseSeconds, TimeUnit.SECONDS);
+            var unused = retries.schedule(() -> start(partial, function, next), pauseSeconds, TimeUnit.SECONDS);
         }
     }
 
     private static ScheduledExecutorService newPool() {
-        return new ScheduledThreadPoolExecutor(
-                THREADS,
-                task -> {
-                    Thread thread = new Thread(task, "landfall-repairs");
-                    thread.setDaemon(true);
-                    return thread;
-                },
-                new ThreadPoolExecutor.DiscardPolicy());
+        return new ScheduledThreadPoolExecutor(AT_ONCE, Repairs::newThread, new ThreadPoolExecutor.DiscardPolicy());
+    }
+
+    private static Thread newThread(Runnable task) {
+        Thread thread = new Thread(task, "landfall-repairs");
+        thread.setDaemon(true);
+        return thread;
     }
 }

@@ -162,6 +162,25 @@ class WorkersConformanceTest {
         });
     }
 
+    /// A pause may make any call miss so short a deadline, and the consumer then tries again.
+    @Test
+    void aHandlerThatIsSlowerThanTheDeadlineLandsEachChangeOnce() {
+        play(every.of(settings.withDeadlineMillis(3_000)), client -> {
+            String name = label(client);
+            String steps = "sleep 4000;read " + orders + " late;" + count(name);
+            IntStream.range(0, 2)
+                    .forEach(n -> landfall.transact(unique("change"), tx -> tx.put(capacity, name + "/" + n, steps)));
+            List<String> source = List.of(name, capacity, name + "/");
+            Worker worker = new Worker(client, client.driver().send(client.settings(), "consume", source));
+
+            Await.until(
+                    "it has caught up",
+                    () -> landfall.read(orders, "count/" + name).getInt() >= 2);
+            worker.stop();
+            assertThat(landfall.read(orders, "count/" + name).getInt()).isEqualTo(2);
+        });
+    }
+
     @Test
     void aReaderOfTheClustersStreamIsListedUntilItIsRemoved() {
         landfall.reportPlace("warehouse.copy", "somewhere", Instant.now().minusSeconds(3 * 3_600 + 60));
