@@ -66,8 +66,8 @@ Each was undone once, every balance was exact, and `audit` listed every booking.
 
 | Found | What became of it |
 | --- | --- |
-| An undo loaded its old values, and then read the later changes, which may take minutes. The erasure of a key that the job had deleted writes nothing, so no check noticed one in between, and the value came back | It loads them last. One round trip is still open, and is a known issue. To close it, every erasure would have to take a revision |
-| A copy had erased values, though the backup had gone past the erasure. An erasure that rewrites a chain's anchor ends that chain before its entry in the feed, and the next chain's feed begins after it. That is usual for a quiet collection | Open. The command and the manual now say to erase the copy too. The next chain would have to take up the feed where the last one stopped |
+| An undo loaded its old values, and then read the later changes, which may take minutes. The erasure of a key that the job had deleted writes nothing, so no check noticed one in between, and the value came back | Loading them last left one round trip open. Now every erasure [takes a revision](erasing.md#a-mark-among-the-changes) |
+| A copy had erased values, though the backup had gone past the erasure. An erasure that rewrites a chain's anchor ends that chain before its entry in the feed, and the next chain's feed begins after it. That is usual for a quiet collection | The copy reads [the marks of erasures](erasing.md#a-mark-among-the-changes), in the backup and in the cluster, and is refused if it cannot read them all |
 | A second run of `restore --collection` counted keys as restored that had been deleted from the copy, since their batch had landed | It counts the keys, and fails |
 | After a drop and a create, a refusal blamed the retention, though changes were kept for ever | It names the drop too |
 
