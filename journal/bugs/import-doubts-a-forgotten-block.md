@@ -26,7 +26,7 @@ The same reading found that `import` asked about the blocks of a dropped collect
 
 **What it trusts.** That one ID at one revision has one content, as the rule for staged parts does. It fails only if a block was discarded, its ID was then sent with other writes and got the same revision, and the copy that held the block is the best there is. `import` has then said that this copy may lack confirmed writes.
 
-**The tests were wrong too.** A follower holds the last block until an idle group gets its mark, so a kill just after a fused commit left a held block in all three exported nodes, in three tries of three. The tests passed only because their last transaction took two rounds, and its entries usually carried the mark.
+**The tests were wrong too.** A follower holds the last block until an idle group gets its mark, so a kill just after a fused commit left a held block in all three exported nodes, in three tries of three. The tests passed only if the mark had come by then, or nothing had been fused yet.
 A node also applies a committed entry before it has written it. Tests that read a killed node's folder now wait for both, through `CaughtUp`.
 
 **Tests.** `ForgottenConvoyTest`, on files made by hand and on two exports of a real node.

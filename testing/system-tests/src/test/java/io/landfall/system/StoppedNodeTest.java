@@ -43,7 +43,8 @@ import org.rocksdb.SstFileReader;
 class StoppedNodeTest {
     /// With so little log, the state is flushed early and the log alone cannot rebuild it.
     @RegisterExtension
-    static final TestCluster cluster = new TestCluster(5, settings -> settings.withNodeOptions("--tiny-log"));
+    static final TestCluster cluster =
+            new TestCluster(5, settings -> settings.withNodeOptions("--tiny-log")).withSteadyLeaders();
 
     private final LocalCluster nodes = cluster.nodes();
     private final Landfall landfall = cluster.client();
