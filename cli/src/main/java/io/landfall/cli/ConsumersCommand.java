@@ -4,7 +4,12 @@ import io.landfall.api.Consumer;
 import io.landfall.api.ConsumerPlace;
 import io.landfall.api.MoveConsumerRequest;
 import io.landfall.client.Landfall;
+import io.landfall.local.Poll;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -68,6 +73,23 @@ final class ConsumersCommand implements Runnable {
                 : seconds < 172_800 ? seconds / 3_600 + "h" : seconds / 86_400 + "d";
     }
 
+    /// A list leaves out the consumers of a collection that is electing a leader, so only a whole one shows an absence.
+    static Consumer find(String name, Supplier<List<Consumer>> list, Duration deadline) {
+        List<Consumer> listed = new ArrayList<>();
+        Predicate<Consumer> isIt = each -> each.getName().equals(name) && each.hasPlace();
+        var _ = Poll.until(deadline, () -> {
+            listed.clear();
+            listed.addAll(list.get());
+            return listed.stream().anyMatch(isIt) || listed.stream().allMatch(Consumer::hasPlace);
+        });
+        String doubt = listed.stream().allMatch(Consumer::hasPlace) ? "" : ", but the list is not whole";
+        return listed.stream()
+                .filter(isIt)
+                .findFirst()
+                .orElseThrow(() -> new IllegalStateException("no consumer '" + Words.printable(name) + "' is listed"
+                        + doubt + "; see `landfall consumers`"));
+    }
+
     abstract static class Order implements Runnable {
         @Parameters(paramLabel = "NAME", description = "The consumer's name.")
         String name = "";
@@ -81,11 +103,7 @@ final class ConsumersCommand implements Runnable {
         @Override
         public void run() {
             try (Landfall landfall = connection.open()) {
-                Consumer found = landfall.consumers().stream()
-                        .filter(each -> each.getName().equals(name) && each.hasPlace())
-                        .findFirst()
-                        .orElseThrow(() -> new IllegalStateException(
-                                "no consumer '" + Words.printable(name) + "' is listed; see `landfall consumers`"));
+                Consumer found = find(name, landfall::consumers, connection.deadline);
                 var request = MoveConsumerRequest.newBuilder().setName(name).setRevision(found.getRevision());
                 Consumer moved = landfall.moveConsumer(
                         fill(request, landfall, found.getPlace()).build());

@@ -15,9 +15,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -112,9 +114,7 @@ class WorkersConformanceTest {
             event.run();
         }
 
-        Await.until(
-                "each has caught up",
-                () -> clients.stream().allMatch(client -> consumer(client).getBehind() == 0));
+        Await.until("each has caught up", () -> clients.stream().allMatch(client -> hasCaughtUp(consumer(client))));
         second.forEach(Worker::stop);
         assertThat(landfall.scan(orders, "count/")).hasSameSizeAs(clients).allMatch(key -> key.getInt() == 40);
     }
@@ -130,22 +130,21 @@ class WorkersConformanceTest {
                             landfall.transact(unique("change"), tx -> tx.put(capacity, name + "/" + n, steps.get(n))));
             Worker worker = consume(client, client);
 
-            Await.until("it is stuck", () -> consumer(client).getProblem().contains("key '" + name + "/4'"));
+            Consumer stuck = Await.present(
+                    "it is stuck",
+                    () -> Optional.of(consumer(client))
+                            .filter(found -> found.getProblem().contains("key '" + name + "/4'")));
             assertThat(landfall.read(orders, "count/" + name).getInt()).isEqualTo(3);
-            assertThat(consumer(client).getBehind()).isGreaterThanOrEqualTo(2);
+            assertThat(stuck.getBehind()).isGreaterThanOrEqualTo(2);
             Await.until(
                     "the metric says so",
                     () -> cluster.http(0)
                             .get("/metrics")
                             .body()
                             .contains("landfall_consumer_stuck{consumer=\"" + name + "\"} 1"));
-            assertThat(landfall("consumers", "--cluster", cluster.addresses())
-                            .succeeded()
-                            .out())
-                    .containsPattern(name + " +" + capacity + ":" + name + "/ .* forever +1 +stuck: revision");
+            awaitListed(name + " +" + capacity + ":" + name + "/ .* forever +1 +stuck: revision");
 
-            landfall("consumers", "skip", name, "--cluster", cluster.addresses())
-                    .succeeded();
+            order("skip", name);
 
             Await.until(
                     "it goes on", () -> landfall.read(orders, "count/" + name).getInt() == 4);
@@ -184,16 +183,12 @@ class WorkersConformanceTest {
     @Test
     void aReaderOfTheClustersStreamIsListedUntilItIsRemoved() {
         landfall.reportPlace("warehouse.copy", "somewhere", Instant.now().minusSeconds(3 * 3_600 + 60));
-        assertThat(landfall("consumers", "--cluster", cluster.addresses())
-                        .succeeded()
-                        .out())
-                .containsPattern("warehouse.copy +the cluster's stream +- +3h");
+        awaitListed("warehouse.copy +the cluster's stream +- +3h");
         assertThat(landfall("consumers", "rescan", "warehouse.copy", "--cluster", cluster.addresses())
                         .error())
                 .contains("can only be removed");
 
-        landfall("consumers", "remove", "warehouse.copy", "--cluster", cluster.addresses())
-                .succeeded();
+        order("remove", "warehouse.copy");
 
         assertThat(cluster.http(0).get("/v1/consumers").ok().findValuesAsText("name"))
                 .doesNotContain("warehouse.copy");
@@ -214,6 +209,30 @@ class WorkersConformanceTest {
                     .isEqualTo("acme-0190b1f2-7c3a-7d34-862f-85663133a19c");
             assertThat(client.error("name", "booking-81", "confirm")).contains("ends in a UUIDv7");
         });
+    }
+
+    /// A list gives a problem in place of what a collection has not answered in time.
+    private static void awaitListed(String pattern) {
+        Await.until(
+                "a consumer is listed as " + pattern,
+                () -> Pattern.compile(pattern)
+                        .matcher(landfall("consumers", "--cluster", cluster.addresses())
+                                .succeeded()
+                                .out())
+                        .find());
+    }
+
+    /// Its lag is also 0 while that is not known.
+    private static boolean hasCaughtUp(Consumer consumer) {
+        return consumer.getBehind() == 0 && consumer.getProblem().isEmpty();
+    }
+
+    /// A pause can make the client resend an order that has worked. The caller checks the effect.
+    private static void order(String verb, String name) {
+        Command.Result result = landfall("consumers", verb, name, "--cluster", cluster.addresses());
+        if (result.exit() != 0) {
+            assertThat(result.error()).containsAnyOf("perhaps by a copy of this request", "there is no consumer");
+        }
     }
 
     private String label(DrivenClient client) {
