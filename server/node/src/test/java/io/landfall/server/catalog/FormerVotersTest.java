@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.landfall.core.directory.Catalog;
 import io.landfall.replication.Groups.Departure;
 import io.landfall.replication.Groups.Whereabouts;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -54,15 +56,18 @@ class FormerVotersTest {
         assertThat(whereabouts().dropped()).isEmpty();
     }
 
-    /// It takes about a second. Work that grew with the cube of the swaps would take minutes.
+    /// It takes a second or two of CPU. Work that grew with the cube of the swaps would take minutes.
     @Test
-    @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void aLongHistoryInWhichAGroupNeverSettledIsSoonGoneThrough() {
+        long beganNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         for (int fresh = 6; fresh < 6000; fresh++) {
             log(node(fresh));
             place(0, 1, 2, 3, fresh);
         }
         assertThat(whereabouts().dropped()).hasSize(5994).endsWith(new Departure(5998, true, List.of(5999)));
+        assertThat(Duration.ofNanos(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - beganNanos))
+                .isLessThan(Duration.ofSeconds(30));
     }
 
     /// See "The first start after an upgrade" among the known issues. Format 5 has no event for a move
