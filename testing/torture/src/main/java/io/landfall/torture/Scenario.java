@@ -71,6 +71,8 @@ public enum Scenario {
     String[] nodeOptions() {
         return switch (this) {
             case RESIZING -> new String[] {"--replace-after", "5"};
+            // So busy a coordinator is soon shunned on a slow machine, and hands its work over before the kill.
+            case COORDINATOR_CRASH, SUCCESSOR_DIES -> new String[] {"--steady-leaders"};
             default -> new String[0];
         };
     }

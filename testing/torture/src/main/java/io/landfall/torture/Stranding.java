@@ -10,6 +10,7 @@ import static io.landfall.torture.Requests.submit;
 
 import io.landfall.api.Faults;
 import io.landfall.api.Faults.Stall.Step;
+import io.landfall.api.GroupStatus;
 import io.landfall.api.NodeStatus;
 import io.landfall.api.Outcome;
 import io.landfall.api.Part;
@@ -19,8 +20,9 @@ import io.landfall.api.Transaction;
 import io.landfall.checker.Findings;
 import io.landfall.checker.Operation;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
@@ -35,10 +37,13 @@ final class Stranding {
     private static final int HALF_LANDED = 300;
     private static final int NEVER_BEGUN = 500;
     private static final int RATE = 3000;
+    private static final int MOST_TRIES = 4;
     /// Slows the submits to what a small machine can stage.
     private static final int MAX_IN_FLIGHT = 1200;
     /// Lets even a slow machine demand that a transaction which has begun to land is not partial.
     private static final Duration LONG_HOLD = Duration.ofSeconds(60);
+
+    private record Coordinator(int node, long term) {}
 
     private final Run run;
     private final Nodes nodes;
@@ -46,7 +51,8 @@ final class Stranding {
     private final Findings findings;
     private final List<String> stalled;
     private final String open;
-    private final List<Transaction> stranded = new ArrayList<>();
+    private final Map<String, List<Transaction>> stuckByKind = new LinkedHashMap<>();
+    private int tries;
 
     /// @param stalled the collections that get no COMMIT
     /// @param open one that does
@@ -60,49 +66,80 @@ final class Stranding {
     }
 
     List<Transaction> stranded() {
-        return stranded;
+        return stuckByKind.values().stream().flatMap(List::stream).toList();
     }
 
-    /// Every node stalls at first, since leaders may move while the work builds up. Returns the one that is left with
-    /// it.
+    /// Returns the node that is left with them. If the shard changes its leader meanwhile, the next one finishes the
+    /// work too soon, so that is let end and other work is stranded.
     int strandOnLeaderOf(String shard) {
+        Coordinator coordinator = strand(shard);
+        while (termOf(shard) != coordinator.term && ++tries < MOST_TRIES) {
+            run.note(shard + " has changed its leader, so the scene is set again");
+            nodes.heal();
+            var _ = run.await(() ->
+                    run.watch().statuses().stream().allMatch(status -> status.getOpenTransactions() < STAGED / 10));
+            coordinator = strand(shard);
+        }
+        require("staged", STAGED);
+        require("half_landed", HALF_LANDED);
+        require("never_begun", NEVER_BEGUN);
+        long held = nodes.cluster()
+                .status(coordinator.node)
+                .map(NodeStatus::getOpenTransactions)
+                .orElse(0L);
+        findings.require(held >= STAGED, "the coordinator held only %s transactions", held);
+        return coordinator.node;
+    }
+
+    /// Every node stalls at first, since leaders may move while the work builds up.
+    private Coordinator strand(String shard) {
+        stuckByKind.clear();
         Faults commits = Nodes.stall(Step.COMMIT, stalled);
         nodes.inject(this, "stall COMMIT", nodes.all(), commits);
-        List<Transaction> staged =
-                submitUntilStuck("staged", STAGED * CoordinatorCrash.LEDGER_SHARDS, this::booking, this::isStaged);
+        List<Transaction> staged = submitUntilStuck(
+                "staged", STAGED * CoordinatorCrash.LEDGER_SHARDS, this::booking, this::isStaged, () -> false);
         List<Transaction> halfLanded = submitUntilStuck(
-                "half-landed", HALF_LANDED * (CoordinatorCrash.LEDGER_SHARDS + 1), this::halfLanding, this::isStaged);
+                "half-landed",
+                HALF_LANDED * (CoordinatorCrash.LEDGER_SHARDS + 1),
+                this::halfLanding,
+                this::isStaged,
+                () -> false);
 
+        long term = termOf(shard);
         int coordinator = run.awaitLeader(shard, -1);
         nodes.inject(this, "keep stalling COMMIT", List.of(coordinator), commits);
         var _ = run.await(() -> run.watch().statuses().stream()
                 .allMatch(status ->
                         status.getSelf().getId() == coordinator || status.getOpenTransactions() < STAGED / 10));
-        keep("staged", STAGED, stillStuck(staged));
-        keep("half_landed", HALF_LANDED, stillStuck(halfLanded));
+        stuckByKind.put("staged", stillStuck(staged));
+        stuckByKind.put("half_landed", stillStuck(halfLanded));
 
         nodes.inject(Step.LEDGER_WRITE, "stall LEDGER_WRITE", List.of(coordinator), Nodes.stall(Step.LEDGER_WRITE));
-        keep(
+        stuckByKind.put(
                 "never_begun",
-                NEVER_BEGUN,
                 submitUntilStuck(
                         "never-begun",
                         NEVER_BEGUN,
                         this::booking,
-                        transaction -> isStagedUnbound(coordinator, transaction)));
-        long held = nodes.cluster()
-                .status(coordinator)
-                .map(NodeStatus::getOpenTransactions)
-                .orElse(0L);
-        findings.require(held >= STAGED, "the coordinator held only %s transactions", held);
-        return coordinator;
+                        transaction -> isStagedUnbound(coordinator, transaction),
+                        () -> termOf(shard) != term));
+        return new Coordinator(coordinator, term);
     }
 
-    private void keep(String kind, int required, List<Transaction> stuck) {
+    private long termOf(String shard) {
+        return run.watch().statuses().stream()
+                .flatMap(status -> status.getGroupsList().stream())
+                .filter(group -> group.getName().equals(shard))
+                .mapToLong(GroupStatus::getTerm)
+                .max()
+                .orElse(0);
+    }
+
+    private void require(String kind, int required) {
+        List<Transaction> stuck = stuckByKind.getOrDefault(kind, List.of());
         findings.require(stuck.size() >= required, "only %s transactions were stranded as %s", stuck.size(), kind);
         run.note(stuck.size() + " stranded as " + kind);
         run.count("stranded_" + kind, stuck.size());
-        stranded.addAll(stuck);
     }
 
     private Transaction.Builder booking(String id, RandomGenerator random) {
@@ -125,7 +162,8 @@ final class Stranding {
             String kind,
             int count,
             BiFunction<String, RandomGenerator, Transaction.Builder> maker,
-            Predicate<Transaction> getsStuck) {
+            Predicate<Transaction> getsStuck,
+            BooleanSupplier isInVain) {
         var stuck = new ConcurrentLinkedQueue<Transaction>();
         var wanted = new Semaphore(count + count / 10);
         var room = new Semaphore(MAX_IN_FLIGHT);
@@ -134,7 +172,7 @@ final class Stranding {
                 return;
             }
             if (wanted.tryAcquire()) {
-                Transaction transaction = maker.apply(run.name() + "-" + kind + "-" + number, random)
+                Transaction transaction = maker.apply(run.name() + "-" + kind + "-" + tries + "-" + number, random)
                         .build();
                 if (getsStuck.test(transaction)) {
                     stuck.add(transaction);
@@ -144,7 +182,7 @@ final class Stranding {
             }
             room.release();
         })) {
-            var _ = run.await(() -> stuck.size() >= count + count / 10);
+            var _ = run.await(() -> stuck.size() >= count + count / 10 || isInVain.getAsBoolean());
         }
         return List.copyOf(stuck);
     }
