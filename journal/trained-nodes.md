@@ -65,3 +65,11 @@ An image would have lost its cache on that day. It now lists the jars alone, wit
 | `-Xshare:off` | The JVM refuses that beside a cache, and says so. Not mended |
 
 Not tried: a real image or systemd, and a full disk.
+
+## A cache from another processor
+
+At 30,000 bookings a second on five machines, two nodes died with an illegal instruction just after another zone had returned. Their cache had been trained on a processor with AVX-512, which theirs lacked.
+JDK 25 stores its call adapters in the cache as machine code, and does not compare processors when it loads them. The faulting instruction saved register `xmm16`, on a path that is taken only when a call site must be patched.
+Twenty earlier runs with such a cache on the same machines had not met it. An image is trained where it is built, so any user of the image could have.
+
+Caches are now made with `-XX:-AOTAdapterCaching`, and hold no machine code. That goes for the caches of `landfall dev` and of the short commands too. We did not put the processor in the cache's name, since an image would then train again at every start on other hardware.

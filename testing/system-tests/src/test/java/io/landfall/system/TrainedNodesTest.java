@@ -37,6 +37,12 @@ class TrainedNodesTest {
         try {
             Path file = onlyLargeFileIn(cache);
             assertThat(nodes.members()).allMatch(node -> hasMapped(nodes, node, file));
+            assertThat(nodes.members())
+                    .as("the file has no machine code, which another processor might not run")
+                    .allSatisfy(node -> assertThat(
+                                    temp.resolve("code-" + nodes.node(node).pid()))
+                            .content()
+                            .contains("AOT Code Cache is empty"));
             assertThat(Files.readAllLines(file.resolveSibling("classes")))
                     .contains("io.landfall.server.convoy.RunningConvoy", "io.landfall.server.convoy.Takeover");
             assertThat(ProcessHandle.allProcesses()
@@ -128,12 +134,13 @@ class TrainedNodesTest {
                 .contains(file.toString());
     }
 
-    private static Command.Result landfall(Path cache, Object... arguments) {
+    private Command.Result landfall(Path cache, Object... arguments) {
+        String codeLog = " -Xlog:aot+codecache+init:file=" + temp.resolve("code-%p");
         return Command.run(
                 Map.of(
                         "LANDFALL_CACHE", cache.toString(),
                         "LANDFALL_TRAINING", "on",
-                        "LANDFALL_NODE_JAVA_OPTS", "-Xmx512m -XX:ActiveProcessorCount=2"),
+                        "LANDFALL_NODE_JAVA_OPTS", "-Xmx512m -XX:ActiveProcessorCount=2" + codeLog),
                 Stream.concat(Stream.of(Command.LANDFALL), Stream.of(arguments).map(String::valueOf))
                         .toArray(String[]::new));
     }

@@ -74,9 +74,15 @@ public record AotCache(Path file, List<String> flags, Predicate<String> passesOn
         }
     }
 
+    /// The JVM would add machine code for this processor, and use it unchecked on any other. An image or a shared
+    /// folder takes the file to machines that lack some of those instructions.
     private boolean create(Path recording, Path draft) throws IOException, InterruptedException {
         Process creating = java(List.of(
-                        "-XX:AOTMode=create", "-XX:AOTConfiguration=" + recording, "-XX:AOTCache=" + draft))
+                        "-XX:AOTMode=create",
+                        "-XX:+UnlockDiagnosticVMOptions",
+                        "-XX:-AOTAdapterCaching",
+                        "-XX:AOTConfiguration=" + recording,
+                        "-XX:AOTCache=" + draft))
                 .redirectOutput(Redirect.DISCARD)
                 .start();
         if (!creating.waitFor(LONGEST_STEP)) {
