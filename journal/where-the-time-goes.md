@@ -143,3 +143,63 @@ Whether the code or the host made the difference is not known. Timing the two bu
 **The questions,** for five 8-core machines and three generators, since one machine has neither a leader that is small nor a network that costs CPU.
 When the default falls behind at 30,000 a second, is it the leader, or the planner's move or spread? Which policy is then no worse than two rounds, in turn on the same machines?
 And with that policy, what do a killed leader and a lost zone cost at that rate, and is every answer still right?
+
+One sitting, on hosts with an older EPYC than before. Waits are p50/p99. Every answer was right in every run.
+
+**It is the leader, and the planner then makes it worse.** With moves and spreads switched off, one leader carried 21,000 to 25,000 a second, and another machine 26,000 to 39,000. The first's loops took 135 µs a booking.
+The profile was as flat as on one machine. An overloaded leader is a third less efficient than one just below its ceiling, so a flush of two seconds can leave it behind for twenty.
+
+| Tried, one run each | Result |
+| --- | --- |
+| Never move or spread | 23,000 a second carried, and 463,000 shed |
+| That, with loops that are not pinned | 14,000 to 25,000. The loops wait for a core 30% of the time while two cores idle, since this kernel packs threads |
+| Eight loops | Full at about 20,000 |
+| Spread after 2 s at 75% full | The leader had already fallen behind. Three seconds of up to 335/766 |
+| At 70% | The same, and then nine seconds of about 800/2,000, with a steal of 2 on two machines |
+| At 60% | **No backlog.** One second of 68/220 |
+| At 70%, with 12,000 offered | Never spread, at 10 to 25% full: 17/29 over the run |
+
+So a spread is cheap before there is a backlog, and dear afterwards. A move to the deputy under a backlog was dearest, since the deputy then had ten seconds of grace.
+
+**The rule that we chose.** Over several machines, a load above 3,000 a second for each loop is *heavy*. A heavy cell is spread once its leader has been over 55% full for two reports. It is not gathered again, nor handed to the deputy by choice, until the load is light.
+That needs no memory of earlier tries, which a new leader of the directory would lose. A fixed limit alone would have taken convoys from fast machines that have room.
+
+These took turns at 30,000 a second, for 55 s with a ramp of 10. The waits leave out the first 20 s, and the shed bookings do not.
+
+| | p50 | p99 | Shed | Most steal on a server |
+| --- | --- | --- | --- | --- |
+| The old rule | 66, 62, 55 | 675, **never,** 171 | 5,917, **121,580,** 205 | 1.3, 2.1, 4.5 |
+| The new rule | 66, 52, 65 | 194, 941, 470 | 558, 218, 253 | 1.3, 1.8, 3.1 |
+| `--no-convoys` | 258, 73, 59 | 7,012, 620, 690 | 1,550, 143, 407 | 2.4, 1.7, 2.3 |
+
+The new rule does as well as two rounds at this rate, because it *is* two rounds by then. Its spread still cost two to four seconds of up to 800/1,100 in some runs, where the old rule's cost 8 to 25 s of several thousand.
+On quieter hosts `--no-convoys` had 49/106, and the new rule 51/126, with nothing shed.
+
+**What it costs.** A good leader held 15/30 at 30,000 a second between its flushes, and the new rule gives that up at the first flush. At 15,000 a second three runs had 24/248, 24/918 and 43/116, with a steal of 0.6, 0.8 and 1.8.
+All three ended spread, after a usual second of about 20/50. The second's spread came with a shunned leader. The old rule was not run at that rate.
+
+### The third table, at 30,000 a second with the new rule
+
+| | Half | Last |
+| --- | --- | --- |
+| **Typical booking; its limit** | **51; 17** | |
+| **Slowest 1%; its limit** | **126; 24** | |
+| Bare round trip: median, p99 | 2.2, 6.9 | 4.1, 13 |
+| A submit; a round; an fsync | 39; 8.7; 1.8 | 41; 11; 3.1 |
+| Computing; sending; taken by the host; idle | 2.9; 1.2; 0.2; 3.5 | 3.1; 1.3; 1.3; 3.6 |
+| The disk has a write under way | 73% | 76% |
+
+The cell is spread, so this is the first table's picture again: the machines mostly wait for each other, and the last one was last for steal.
+**What stands in the way** is the leader's 90 to 135 µs a booking. At the prototype's 28 it would have room at 30,000 on every machine that we met. Getting there needs one thread that decides, which is a new design.
+
+### Faults on separate machines
+
+| Case, one run each | Result |
+| --- | --- |
+| 12,000 a second, and the leader is killed | Four seconds of about 1,000/1,500, and under 100 again after 6 s |
+| Its successor is killed 21 s later, 6 s after the first has restarted | Six seconds of up to 4,000/5,200, until the run ended. 105 were shed |
+| 30,000 a second with TLS, tokens and a following backup. A zone of two is cut off for 15 s, and later a machine loses power | Three machines do not carry that load, and five then work off the backlog while two catch up. **For 75 s the p99 was seconds, and 9% of the run was shed** |
+| The same, on a build whose nodes [could crash](trained-nodes.md#a-cache-from-another-processor). Both nodes of a second zone did, just after the first had returned | 11% were shed |
+
+Every answer of these runs agreed with the stored data, and both backups verified. The power cut and the backup were not among the questions when the sitting began.
+An hour at the peak was not run: at 780 bytes a booking it needs 84 GB on each machine, and these have 32.

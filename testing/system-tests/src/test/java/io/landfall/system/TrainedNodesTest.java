@@ -138,9 +138,12 @@ class TrainedNodesTest {
         String codeLog = " -Xlog:aot+codecache+init:file=" + temp.resolve("code-%p");
         return Command.run(
                 Map.of(
-                        "LANDFALL_CACHE", cache.toString(),
-                        "LANDFALL_TRAINING", "on",
-                        "LANDFALL_NODE_JAVA_OPTS", "-Xmx512m -XX:ActiveProcessorCount=2" + codeLog),
+                        "LANDFALL_CACHE",
+                        cache.toString(),
+                        "LANDFALL_TRAINING",
+                        "on",
+                        "LANDFALL_NODE_JAVA_OPTS",
+                        "-Xmx512m -XX:ActiveProcessorCount=2" + codeLog),
                 Stream.concat(Stream.of(Command.LANDFALL), Stream.of(arguments).map(String::valueOf))
                         .toArray(String[]::new));
     }
