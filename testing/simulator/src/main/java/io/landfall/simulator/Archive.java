@@ -59,6 +59,8 @@ final class Archive implements World.StoreWatcher {
 
     /// Each row, as if it had just been read from some member's own copy. So rows that disagree break a promise.
     List<Operation> asOperations(long nowNanos) {
+        // A collection may save a row before the directory saves its name.
+        rows.keySet().removeIf(group -> isIgnored.test(nameOf(group)));
         List<Operation> operations = new ArrayList<>();
         rows.forEach((group, saved) -> saved.forEach(changes -> {
             var request = ChangesRequest.newBuilder()
