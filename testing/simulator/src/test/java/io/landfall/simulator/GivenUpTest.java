@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
@@ -117,19 +118,46 @@ class GivenUpTest {
         scene.commit(addTo("alive"));
         scene.pass(3);
 
-        List<CollectionChange> changes = new ArrayList<>();
-        for (boolean isCaughtUp = false; !isCaughtUp; ) {
-            Answer answer = scene.call("cluster_changes { cursor: '" + cursor + "' }");
-            assertThat(answer.hasClusterChanges()).as("%s", answer).isTrue();
-            ClusterChangesResponse page = answer.getClusterChanges();
-            page.getEventsList()
-                    .forEach(event -> changes.addAll(event.getTransaction().getChangesList()));
-            cursor = page.getCursor();
-            isCaughtUp = page.getCaughtUp();
-        }
-        assertThat(changes)
+        assertThat(changesAfter(cursor, ""))
                 .map(change -> change.getCollection() + " " + change.getWritesCount() + " " + change.getGivenUp())
                 .containsExactlyInAnyOrder("alive 1 false", "dead 0 true", "alive 1 false");
+    }
+
+    @Test
+    void aSinkThatLacksItsLastWritesStopsAtItsLastWholeCut() {
+        MemoryTarget target = new MemoryTarget(scene.world);
+        runASink(target);
+        scene.commit(addTo("alive") + addTo("dead"));
+        giveUpTheCollection();
+
+        assertThatThrownBy(() -> runASink(target)).hasMessageContainingAll("'dead' has been given up", "--resnapshot");
+        assertThat(target.keys()).isEqualTo(Map.of("alive/n", 1L, "dead/n", 1L));
+    }
+
+    @Test
+    void theClustersStreamHasItsDropOnceAndBeforeAnyWriteToItsNamesake() {
+        MemoryTarget prompt = new MemoryTarget(scene.world);
+        MemoryTarget away = new MemoryTarget(scene.world);
+        MemoryTarget late = new MemoryTarget(scene.world);
+        List.of(prompt, away).forEach(this::runASink);
+        String cursor = scene.call("cut { follow: true }").getCut().getCursor();
+        giveUpTheCollection();
+        assertThat(scene.call("drop_collection { name: 'dead' }").hasCollection())
+                .isTrue();
+        scene.pass(20);
+        runASink(prompt);
+        assertThat(prompt.keys()).isEqualTo(Map.of("alive/n", 1L));
+        assertThat(changesAfter(cursor, "collections: 'alive'")).isEmpty();
+
+        scene.access().create("dead");
+        scene.pass(10);
+        for (long n = 1; n <= 2; n++) {
+            scene.commit(addTo("alive") + addTo("dead"));
+            for (MemoryTarget target : List.of(prompt, away, late)) {
+                runASink(target);
+                assertThat(target.keys()).isEqualTo(Map.of("alive/n", n + 1, "dead/n", n));
+            }
+        }
     }
 
     @Test
@@ -231,6 +259,25 @@ class GivenUpTest {
             scene.cluster.running().forEach(Host::refreshStatus);
             scene.pass(0.002);
         }
+    }
+
+    private List<CollectionChange> changesAfter(String start, String filter) {
+        List<CollectionChange> changes = new ArrayList<>();
+        String cursor = start;
+        for (boolean isCaughtUp = false; !isCaughtUp; ) {
+            Answer answer = scene.call("cluster_changes { cursor: '" + cursor + "' " + filter + " }");
+            assertThat(answer.hasClusterChanges()).as("%s", answer).isTrue();
+            ClusterChangesResponse page = answer.getClusterChanges();
+            page.getEventsList()
+                    .forEach(event -> changes.addAll(event.getTransaction().getChangesList()));
+            cursor = page.getCursor();
+            isCaughtUp = page.getCaughtUp();
+        }
+        return changes;
+    }
+
+    private void runASink(MemoryTarget target) {
+        SimulatedSource.catchUp(scene.world, scene.access(), target, false);
     }
 
     private Outcome.Kind lookUp(String id) {

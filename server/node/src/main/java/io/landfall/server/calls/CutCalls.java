@@ -71,7 +71,7 @@ final class CutCalls {
                     asks,
                     Set.copyOf(groups),
                     request.getFollow(),
-                    taken -> exchange.answer(Answer.newBuilder().setCut(describe(request, groups, taken))));
+                    taken -> exchange.answer(Answer.newBuilder().setCut(describe(request, groups, taken, known))));
             if (request.getFollow()) {
                 startFeed(asks, take);
             } else {
@@ -80,7 +80,8 @@ final class CutCalls {
         });
     }
 
-    private CutResponse.Builder describe(CutRequest request, List<Integer> groups, Taken taken) {
+    /// @param known the catalog by which the names became groups
+    private CutResponse.Builder describe(CutRequest request, List<Integer> groups, Taken taken, Catalog known) {
         CutResponse.Builder response = CutResponse.newBuilder().setTime(OutcomeMapper.time(taken.cut.millis()));
         for (int i = 0; i < groups.size(); i++) {
             Included included = requireNonNull(taken.revisions.get(groups.get(i)));
@@ -91,7 +92,7 @@ final class CutCalls {
         }
         return request.getFollow()
                 ? response.setNumber(taken.cut.number())
-                        .setCursor(ClusterCursor.atCut(clusterHash, taken.cut.position(), 0)
+                        .setCursor(ClusterCursor.atCut(clusterHash, taken.cut.position(), 0, known.uncommittedDrops())
                                 .toString())
                 : response;
     }
