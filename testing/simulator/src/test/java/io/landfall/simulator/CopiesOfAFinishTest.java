@@ -1,6 +1,7 @@
 package io.landfall.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
@@ -103,6 +104,15 @@ class CopiesOfAFinishTest {
             assertThat(answers).allMatch(Answer::hasAgain);
             assertThat(upgrade.keys("invoices")).isEmpty();
         }
+    }
+
+    /// See "A `transact` that spans the finalizing of cluster version 16" among the known issues.
+    @Test
+    void knownIssueARunThatAnEarlierBuildMarkedIsRunAgainOnceThereIsARoom() {
+        assertCommitted(answerTo("contended: true", Room.NONE));
+
+        Answer copy = answerTo("contended: true", new Crowded(Verdict.Away.LOOK_AGAIN));
+        assertThatThrownBy(() -> assertCommitted(copy)).hasMessageContaining("again {");
     }
 
     private void assertCommitted(Answer answer) {
