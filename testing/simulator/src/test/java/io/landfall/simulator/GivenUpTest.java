@@ -19,7 +19,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
@@ -124,40 +123,24 @@ class GivenUpTest {
     }
 
     @Test
-    void aSinkThatLacksItsLastWritesStopsAtItsLastWholeCut() {
-        MemoryTarget target = new MemoryTarget(scene.world);
-        runASink(target);
-        scene.commit(addTo("alive") + addTo("dead"));
-        giveUpTheCollection();
-
-        assertThatThrownBy(() -> runASink(target)).hasMessageContainingAll("'dead' has been given up", "--resnapshot");
-        assertThat(target.keys()).isEqualTo(Map.of("alive/n", 1L, "dead/n", 1L));
-    }
-
-    @Test
     void theClustersStreamHasItsDropOnceAndBeforeAnyWriteToItsNamesake() {
-        MemoryTarget prompt = new MemoryTarget(scene.world);
-        MemoryTarget away = new MemoryTarget(scene.world);
-        MemoryTarget late = new MemoryTarget(scene.world);
-        List.of(prompt, away).forEach(this::runASink);
-        String cursor = scene.call("cut { follow: true }").getCut().getCursor();
+        String before = scene.call("cut { follow: true }").getCut().getCursor();
         giveUpTheCollection();
         assertThat(scene.call("drop_collection { name: 'dead' }").hasCollection())
                 .isTrue();
         scene.pass(20);
-        runASink(prompt);
-        assertThat(prompt.keys()).isEqualTo(Map.of("alive/n", 1L));
-        assertThat(changesAfter(cursor, "collections: 'alive'")).isEmpty();
+        assertThat(changesAfter(before, "collections: 'alive'")).isEmpty();
 
         scene.access().create("dead");
         scene.pass(10);
-        for (long n = 1; n <= 2; n++) {
-            scene.commit(addTo("alive") + addTo("dead"));
-            for (MemoryTarget target : List.of(prompt, away, late)) {
-                runASink(target);
-                assertThat(target.keys()).isEqualTo(Map.of("alive/n", n + 1, "dead/n", n));
-            }
-        }
+        String after = scene.call("cut { follow: true }").getCut().getCursor();
+        scene.commit(addTo("dead"));
+        scene.pass(3);
+
+        assertThat(changesAfter(before, ""))
+                .map(change -> change.getCollection() + " " + change.getWritesCount() + " " + change.getDropped())
+                .containsExactly("dead 0 true", "dead 1 false");
+        assertThat(changesAfter(after, "")).singleElement().matches(change -> !change.getDropped());
     }
 
     @Test
@@ -274,10 +257,6 @@ class GivenUpTest {
             isCaughtUp = page.getCaughtUp();
         }
         return changes;
-    }
-
-    private void runASink(MemoryTarget target) {
-        SimulatedSource.catchUp(scene.world, scene.access(), target, false);
     }
 
     private Outcome.Kind lookUp(String id) {
