@@ -6,8 +6,6 @@ An entry that is not named below has a test that runs and is expected to fail, s
 
 **No test at all:**
 
-- The example `PostgresCopy.java` passes over a change that says `given_up`.
-- One simulated run did not come to rest within its minute.
 - A `backup --follow` that starts again reads its whole full backup first.
 - Restoring an old cut from a bucket downloads every later full backup too.
 - Admin calls are recorded only on the node that took them.
