@@ -19,12 +19,12 @@ Under [random stops](#random-stops), `AtomicTransactionsTest` logged 12 leaders 
 
 **`PreferredZonesTest` passed by a few seconds.** It wants three and then five nodes to lead, which a gathered cell never does. It got that only because two kills had spread the cell, which gathers again ten seconds or more after they are back. It now runs as it was in two rounds. With convoys it requires that only preferred nodes lead.
 
-**The audit had the weight of one node.** Linux shares the CPU among sessions. A torture's nodes have one each, and the audit's share the test's. Beside three other clusters on twelve cores one audit took 8 min 21 s, of the 10 that a test was allowed. It now runs alone, in a fourth phase, and so does `CoordinatorCrashTest`. The limit that ends a hung test is now 20 minutes.
+**The audit had the weight of one node.** Linux shares the CPU among sessions. A torture's nodes have one each, and the audit's share the test's. Beside three other clusters on twelve cores one audit took 8 min 21 s, of the 10 that a test was allowed. It now runs alone, in a phase of its own, and so does `CoordinatorCrashTest`. The limit that ends a hung test is now 20 minutes.
 
 **`CoordinatorCrashTest` lost its scene in two of three runs** beside two other clusters on twelve cores. Its busy coordinator was shunned for lost packets, on loopback, and a successor finished the stranded work before the kill. The scene is now set again, up to three times, if the shard's term has changed. Every answer of a spoiled try is still checked.
 The two kills also run with steady leaders. The pause does not, since finding it is part of its 5 s. It then passed twice: once with a forced change of leader, and once after two real ones.
 
-Its bound of 5 s is unchanged, and is for [five seconds of CPU](slow-takeover.md). The scene whose successor dies took 2.8 and 3.6 s alone on twelve cores of a busy host, and 4.9 and 6.3 s with neighbours on them. **That is the thinnest margin that we know of.** It would not bear a stop of 2 s at the wrong moment.
+Its bound of 5 s is unchanged, and is for [five seconds of CPU](slow-takeover.md). The scene whose successor dies took 2.8 and 3.6 s alone on twelve cores of a busy host, and 4.9 and 6.3 s with neighbours on them. **That is the thinnest margin that we know of.** It would not bear a stop of 2 s at the wrong moment. Two of its three scenes also failed, at 6.1 and 6.3 s, when we ran it on twelve cores beside the whole system lane. Its phase therefore comes before any test that could leave a node running.
 
 **`landfall consumers remove` said that there was no such consumer,** under a stop. It looks the name up in a list, which leaves out any collection that has not answered in half of a try's time. It now asks again until its deadline, and says so if the list is never whole. `ConsumersCommandTest` has that.
 
