@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -77,7 +78,11 @@ class CommandsTest {
         assertThat(Path.of(nodes.at("/2/data").asText()))
                 .isEqualTo(dir.toRealPath().resolve("node-2"))
                 .isNotEmptyDirectory();
-        assertThat(landfall("status", "--cluster", first).succeeded().out()).contains("can take 2 more failures");
+        Command.Result told = Await.present(
+                "status can tell, which it cannot while a node stands still",
+                () -> Optional.of(landfall("status", "--cluster", first))
+                        .filter(result -> !result.out().contains("Cannot tell")));
+        assertThat(told.succeeded().out()).contains("can take 2 more failures");
         book();
 
         ProcessHandle.of(nodes.at("/2/pid").asLong()).orElseThrow().destroyForcibly();
