@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /// that a tag's bytes have changed: give the new form a new tag, and never edit the file.
 class FrozenBytesTest {
     @ParameterizedTest
-    @ValueSource(ints = {13, 14, 15})
+    @ValueSource(ints = {13, 14, 15, 16})
     void eachIsReadWholeAndWrittenAgainAsItWas(int version) throws IOException {
         assertThat(Files.readAllLines(Path.of("src/test/resources/formats/messages-" + version + ".txt")))
                 .hasSizeGreaterThan(200)

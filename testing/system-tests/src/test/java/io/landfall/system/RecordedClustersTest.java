@@ -49,6 +49,7 @@ class RecordedClustersTest {
             Http node = new Http(nodes.node(0).api());
             assertThat(GatedFeatures.ofVersion14(node))
                     .allSatisfy(reply -> assertThat(reply.body()).contains("landfall upgrade finalize"));
+            assertThat(GatedFeatures.ofVersion16(node, "orders").body()).contains("landfall upgrade finalize");
 
             Await.until(
                     "every node answers and pins",
