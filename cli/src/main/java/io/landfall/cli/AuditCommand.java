@@ -2,6 +2,7 @@ package io.landfall.cli;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.protobuf.Timestamp;
 import com.google.protobuf.util.Timestamps;
 import io.grpc.StatusRuntimeException;
 import io.landfall.api.AdminCall;
@@ -127,13 +128,12 @@ final class AuditCommand implements Callable<Integer> {
                 System.err.println(
                         "Admin calls that node " + node.getId() + " failed to record: " + trail.getMissing());
             }
-            if (trail.getTrimmed()
-                    && trail.getCallsCount() > 0
-                    && Timestamps.toMillis(trail.getCalls(0).getTime()) > since.toEpochMilli()) {
-                lacks(
-                        node,
-                        "it keeps none from before "
-                                + Timestamps.toString(trail.getCalls(0).getTime()));
+            if (trail.getTrimmed() && trail.getCallsCount() > trail.getSampled()) {
+                Timestamp wholeFrom = trail.getCalls(trail.getSampled()).getTime();
+                if (Timestamps.toMillis(wholeFrom) > since.toEpochMilli()) {
+                    String kept = trail.getSampled() > 0 ? "only some" : "none";
+                    lacks(node, "it keeps " + kept + " from before " + Timestamps.toString(wholeFrom));
+                }
             }
             return trail.getCallsList();
         } catch (StatusRuntimeException e) {

@@ -8,4 +8,15 @@ import java.util.function.Consumer;
 public interface Cluster {
     /// Gives exactly one answer, on any thread, by about the call's deadline.
     void call(Call call, Consumer<Answer> answered);
+
+    /// Charges the request for more memory until it is answered, or for less if `bytes` is negative. Says whether
+    /// there was room.
+    default boolean tryToKeep(long bytes) {
+        return true;
+    }
+
+    /// Whether the client still waits for the request's answer.
+    default boolean isAwaited() {
+        return true;
+    }
 }

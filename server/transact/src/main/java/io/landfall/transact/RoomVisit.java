@@ -3,7 +3,6 @@ package io.landfall.transact;
 import static io.landfall.transact.NameWalk.begun;
 
 import io.grpc.Status;
-import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.Finish;
 import io.landfall.api.FreshRead;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /// A request's dealings with the [Room]: it reports on the pass that its run had, and gets one for the next.
 final class RoomVisit {
@@ -189,16 +189,14 @@ final class RoomVisit {
         });
         state.line = TurnPolicy.Line.UNKNOWN;
         groups.keySet().forEach(group -> state.noteTurnIn(group.collection()));
-        steps.askAll(calls, answers -> again.accept(merged(List.copyOf(groups.keySet()), answers)));
+        steps.readAll(calls, MOST_READ_BYTES, found -> again.accept(merged(List.copyOf(groups.keySet()), found)));
     }
 
     /// A client looks for all the keys of a read in one of these.
-    private static List<FreshRead> merged(List<Group> groups, List<Answer> answers) {
+    private static List<FreshRead> merged(List<Group> groups, @Nullable ReadResponse[] responses) {
         Map<String, ReadResponse.Builder> found = new LinkedHashMap<>();
-        long bytes = 0;
         for (int i = 0; i < groups.size(); i++) {
-            ReadResponse read = answers.get(i).getRead();
-            if (answers.get(i).hasRead() && (bytes += read.getSerializedSize()) <= MOST_READ_BYTES) {
+            if (responses[i] instanceof ReadResponse read) {
                 ReadResponse.Builder all =
                         found.computeIfAbsent(groups.get(i).collection(), _ -> ReadResponse.newBuilder());
                 all.setRevision(Math.max(all.getRevision(), read.getRevision()))

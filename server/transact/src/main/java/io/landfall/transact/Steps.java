@@ -8,9 +8,13 @@ import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.Failure;
 import io.landfall.api.Outcome;
+import io.landfall.api.ReadResponse;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// The calls that one request makes, and its one answer. Steps follow one another, though on any thread.
@@ -79,23 +83,30 @@ final class Steps {
         close();
     }
 
-    /// Makes the calls side by side, and goes on with any answers, in the same order.
-    void askAll(List<Call.Builder> calls, Consumer<List<Answer>> next) {
-        Answer[] answers = new Answer[calls.size()];
-        AtomicInteger left = new AtomicInteger(calls.size() + 1);
-        Runnable ended = () -> {
-            if (left.decrementAndGet() == 0) {
-                next.accept(List.of(answers));
-            }
-        };
-        for (int i = 0; i < answers.length; i++) {
-            int place = i;
-            askWithin(deadlineMillis, calls.get(i), found -> {
-                answers[place] = found;
-                ended.run();
-            });
-        }
-        ended.run();
+    /// Makes the reads side by side, and goes on with their responses, in the same order. One is null if its read
+    /// has failed, or if it came when there was no room for it.
+    ///
+    /// @param mostBytes for all the responses together
+    void readAll(List<Call.Builder> reads, long mostBytes, Consumer<@Nullable ReadResponse[]> next) {
+        @Nullable ReadResponse[] kept = new ReadResponse[reads.size()];
+        AtomicLong leftBytes = new AtomicLong(mostBytes);
+        int longest = reads.stream()
+                .mapToInt(read -> read.getRead().getSerializedSize())
+                .max()
+                .orElse(0);
+        List<Integer> places = IntStream.range(0, kept.length).boxed().toList();
+        var _ = SideBySide.forEach(cluster, places, Integer.MAX_VALUE, longest, place -> {
+                    CompletableFuture<Void> ended = new CompletableFuture<>();
+                    askWithin(deadlineMillis, reads.get(place), found -> {
+                        int bytes = found.getRead().getSerializedSize();
+                        if (found.hasRead() && leftBytes.addAndGet(-bytes) >= 0 && cluster.tryToKeep(2L * bytes)) {
+                            kept[place] = found.getRead();
+                        }
+                        ended.complete(null);
+                    });
+                    return ended;
+                })
+                .whenComplete((_, _) -> next.accept(kept));
     }
 
     long spentMillis() {

@@ -14,6 +14,7 @@ import io.landfall.api.Change;
 import io.landfall.api.ChangesResponse;
 import io.landfall.api.ClusterChangesResponse;
 import io.landfall.api.ConsumeResponse;
+import io.landfall.api.ListConsumersResponse;
 import io.landfall.api.SnapshotEntries;
 import io.landfall.api.SnapshotResponse;
 import io.landfall.server.calls.ClientAnswer;
@@ -130,6 +131,8 @@ final class DecodedSizes {
             case Answer any when any.hasSnapshot() -> ofAnswer(any.getSnapshot());
             case Answer any when any.hasCatchUp() -> ofAnswer(any.getCatchUp());
             case Answer any when any.hasConsume() -> ofAnswer(any.getConsume());
+            case Answer any when any.hasConsumers() -> ofAnswer(any.getConsumers());
+            case ListConsumersResponse list -> ofItems(list, 3 * list.getConsumersCount());
             case ConsumeResponse batch ->
                 ofItems(
                         batch,

@@ -1,11 +1,15 @@
 package io.landfall.server.auth;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DSYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.util.JsonFormat;
 import com.google.protobuf.util.Timestamps;
@@ -15,63 +19,134 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// The admin calls that this node has taken, as lines of JSON in two files of its folder. They are in no group's log,
-/// since the calls that matter most are made when no group has a majority. No call waits for this disk either.
+/// The admin calls that this node has taken, as lines of JSON in three files of its folder. They are in no group's
+/// log, since the calls that matter most are made when no group has a majority. No call waits for this disk either.
+///
+/// The two newer files have every call. The oldest has a [FairSample] of all earlier ones.
 public final class AuditTrail {
     /// Keeps nothing.
     public static final AuditTrail NONE = new AuditTrail(null, 0);
 
     private static final Logger LOG = LoggerFactory.getLogger(AuditTrail.class);
-
-    /// Both files then fit in one answer.
+    /// All the files then fit in one answer.
     private static final long USUAL_FULL_BYTES = 1 << 20;
+    /// For the disk. No token may have more of them than it leaves free, so a flood loses only its own.
+    static final int MOST_WAITING = 4_096;
 
     private final @Nullable Path folder;
     private final long fullBytes;
-    private final Executor disk = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().name("audit").daemon().factory());
+    private final Executor disk;
 
-    /// Since this process began. Only the disk's thread uses it.
-    private int unwritten;
+    private final List<AdminCall> waiting = new ArrayList<>();
+    private final Multiset<String> waitingByToken = HashMultiset.create();
+    /// Since this process began.
+    private final AtomicInteger unwritten = new AtomicInteger();
 
     public AuditTrail(Path folder) {
         this(folder, USUAL_FULL_BYTES);
     }
 
     AuditTrail(@Nullable Path folder, long fullBytes) {
+        this(
+                folder,
+                fullBytes,
+                Executors.newSingleThreadExecutor(
+                        Thread.ofPlatform().name("audit").daemon().factory()));
+    }
+
+    /// @param disk runs its tasks one by one, in order
+    AuditTrail(@Nullable Path folder, long fullBytes, Executor disk) {
         this.folder = folder;
         this.fullBytes = fullBytes;
+        this.disk = disk;
     }
 
     /// Any thread may call.
-    public void add(AdminCall.Builder call) {
-        if (folder instanceof Path into) {
-            AdminCall dated = call.setTime(Timestamps.fromMillis(System.currentTimeMillis()))
-                    .build();
-            disk.execute(() -> append(into, dated));
+    public synchronized void add(AdminCall.Builder call) {
+        if (!(folder instanceof Path into)) {
+            return;
+        }
+        if (waitingByToken.count(call.getBy()) >= MOST_WAITING - waiting.size()) {
+            unwritten.incrementAndGet();
+            return;
+        }
+        waitingByToken.add(call.getBy());
+        waiting.add(
+                call.setTime(Timestamps.fromMillis(System.currentTimeMillis())).build());
+        if (waiting.size() == 1) {
+            disk.execute(() -> append(into, takeWaiting()));
         }
     }
 
-    /// A line begins with its newline, so that one which a crash has cut short spoils no other.
-    private void append(Path into, AdminCall call) {
+    private synchronized List<AdminCall> takeWaiting() {
+        List<AdminCall> taken = List.copyOf(waiting);
+        waiting.clear();
+        waitingByToken.clear();
+        return taken;
+    }
+
+    /// All that go into one file share a sync.
+    private void append(Path into, List<AdminCall> calls) {
+        int written = 0;
         try {
-            if (Files.exists(newer(into)) && Files.size(newer(into)) >= fullBytes) {
-                Files.move(newer(into), older(into), REPLACE_EXISTING);
+            while (written < calls.size()) {
+                if (sizeOf(newer(into)) >= fullBytes) {
+                    rotate(into);
+                }
+                long room = fullBytes - sizeOf(newer(into));
+                StringBuilder lines = new StringBuilder();
+                int next = written;
+                while (next < calls.size() && lines.length() < room) {
+                    lines.append(lineOf(calls.get(next++)));
+                }
+                Files.writeString(newer(into), lines, CREATE, APPEND, DSYNC);
+                written = next;
             }
-            String line = JsonFormat.printer().omittingInsignificantWhitespace().print(call);
-            Files.writeString(newer(into), "\n" + line, CREATE, APPEND, DSYNC);
         } catch (IOException e) {
-            unwritten++;
-            LOG.warn("The admin call {} is missing from the audit trail: {}", call.getMethod(), e.toString());
+            unwritten.addAndGet(calls.size() - written);
+            LOG.warn("{} admin calls are missing from the audit trail: {}", calls.size() - written, e.toString());
         }
+    }
+
+    /// A crash between the two moves lists some calls twice, and loses none.
+    private void rotate(Path in) throws IOException {
+        if (Files.exists(older(in))) {
+            AuditResponse.Builder earlier = AuditResponse.newBuilder();
+            readInto(earlier, sample(in));
+            readInto(earlier, older(in));
+            String lines = FairSample.of(
+                            earlier.getCallsList(), call -> lineOf(call).length(), fullBytes / 2)
+                    .stream()
+                    .map(AuditTrail::lineOf)
+                    .collect(joining());
+            Path next = in.resolve("audit.jsonl.new");
+            Files.writeString(next, lines, CREATE, TRUNCATE_EXISTING, DSYNC);
+            Files.move(next, sample(in), ATOMIC_MOVE);
+        }
+        Files.move(newer(in), older(in), ATOMIC_MOVE);
+    }
+
+    /// A line begins with its newline, so that one which a crash has cut short spoils no other.
+    private static String lineOf(AdminCall call) {
+        try {
+            return "\n" + JsonFormat.printer().omittingInsignificantWhitespace().print(call);
+        } catch (InvalidProtocolBufferException impossible) {
+            throw new UncheckedIOException(impossible);
+        }
+    }
+
+    private static long sizeOf(Path file) throws IOException {
+        return Files.exists(file) ? Files.size(file) : 0;
     }
 
     /// It has every call that was added before.
@@ -83,20 +158,25 @@ public final class AuditTrail {
 
     private AuditResponse read(Path from) {
         AuditResponse.Builder all =
-                AuditResponse.newBuilder().setMissing(unwritten).setTrimmed(Files.exists(older(from)));
-        for (Path file : List.of(older(from), newer(from))) {
-            try {
-                if (Files.exists(file)) {
-                    new String(Files.readAllBytes(file), UTF_8)
-                            .lines()
-                            .filter(line -> !line.isEmpty())
-                            .forEach(line -> parse(line, all));
-                }
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
+                AuditResponse.newBuilder().setMissing(unwritten.get()).setTrimmed(Files.exists(older(from)));
+        try {
+            readInto(all, sample(from));
+            all.setSampled(all.getCallsCount());
+            readInto(all, older(from));
+            readInto(all, newer(from));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
         return all.build();
+    }
+
+    private static void readInto(AuditResponse.Builder all, Path file) throws IOException {
+        if (Files.exists(file)) {
+            new String(Files.readAllBytes(file), UTF_8)
+                    .lines()
+                    .filter(line -> !line.isEmpty())
+                    .forEach(line -> parse(line, all));
+        }
     }
 
     private static void parse(String line, AuditResponse.Builder all) {
@@ -115,5 +195,9 @@ public final class AuditTrail {
 
     private static Path older(Path folder) {
         return folder.resolve("audit.jsonl.1");
+    }
+
+    private static Path sample(Path folder) {
+        return folder.resolve("audit.jsonl.2");
     }
 }

@@ -71,6 +71,7 @@ public interface Caller {
         CallRunner front = node.runnerFor(requester);
         return node.withTransact(
                 (calls, answers) -> run(front, calls, answers),
-                node.roomFor(requester, collection -> may(Grant.Level.WRITE, collection)));
+                node.roomFor(requester, collection -> may(Grant.Level.WRITE, collection)),
+                requester);
     }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.base.Utf8;
 import io.landfall.api.SaturatedKey;
 import io.landfall.core.directory.Catalog;
 import io.landfall.core.message.Message;
@@ -18,6 +19,7 @@ import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.ClusterVersion;
 import io.landfall.server.budget.Requester;
 import io.landfall.server.catalog.CatalogCache;
+import io.landfall.server.common.RequestLimits;
 import io.landfall.server.gateway.Gateway;
 import io.landfall.transact.Room;
 import java.util.ArrayList;
@@ -103,7 +105,9 @@ public final class RoomCalls {
                 }
                 Errand errand = new Errand(requester, visit, answered);
                 for (Want want : visit.wants()) {
+                    // A key that is too long is refused with its submit, and nothing may keep it until then.
                     if (known.collection(want.collection()) instanceof Catalog.Group group
+                            && Utf8.encodedLength(want.key()) <= RequestLimits.KEY_BYTES
                             && mayWrite.test(want.collection())) {
                         errand.add(group.id(), want);
                     }

@@ -4,7 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.landfall.api.Answer;
 import io.landfall.api.Call.RequestCase;
+import io.landfall.api.Finish;
 import io.landfall.api.Transaction;
+import io.landfall.server.CallRunner;
+import io.landfall.server.budget.MemoryBudget;
+import io.landfall.server.budget.Requester;
 import io.landfall.server.common.ApiException;
 import io.landfall.server.common.RequestLimits;
 import io.landfall.transact.BadRun;
@@ -15,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /// Turns one client's calls of `Transact` into ordinary ones, and passes all others on.
@@ -24,14 +27,18 @@ import java.util.function.Consumer;
 /// the client had sent it. The usual run is submitted together with its neighbours, and its commit goes back as
 /// it is.
 public final class TransactCalls {
-    private final BiConsumer<List<ClientCall>, Consumer<ClientAnswer>> inner;
+    private final CallRunner inner;
+    private final MemoryBudget budget;
+    private final Requester requester;
     private final Room room;
     private final Clocks clocks;
 
     /// @param inner runs calls with the client's rights, answers each once, and never throws
-    public TransactCalls(BiConsumer<List<ClientCall>, Consumer<ClientAnswer>> inner, Room room, Clocks clocks) {
+    public TransactCalls(CallRunner inner, MemoryBudget budget, Requester requester, Room room, Clocks clocks) {
         this.room = room;
         this.inner = inner;
+        this.budget = budget;
+        this.requester = requester;
         this.clocks = clocks;
     }
 
@@ -63,12 +70,12 @@ public final class TransactCalls {
             }
         }
         if (!submits.isEmpty()) {
-            inner.accept(
+            inner.run(
                     submits,
                     answer -> onSubmitted(requireNonNull(byTag.remove(answer.tag())), answer, startNanos, answers));
         }
         if (!others.isEmpty()) {
-            inner.accept(others, answers);
+            inner.run(others, answers);
         }
     }
 
@@ -104,16 +111,29 @@ public final class TransactCalls {
     private FinishedRun finished(ClientCall call, long startNanos, Consumer<ClientAnswer> answers) {
         long tag = call.tag();
         String traceHeader = call.traceHeader();
-        return new FinishedRun(
-                call.message().getTransact(),
-                (step, answered) -> inner.accept(
-                        List.of(ClientCall.of(step).asStepOf(traceHeader)),
-                        answer -> answered.accept(answer.message())),
+        Finish finish = call.message().getTransact();
+        StepRunner steps = new StepRunner(inner, budget, requester, step -> step.asStepOf(traceHeader));
+        FinishedRun run = new FinishedRun(
+                finish,
+                steps,
                 room,
                 clocks,
                 startNanos,
                 RequestLimits.deadlineMillis(call.deadlineMillis()),
-                answer -> answers.accept(built(answer, tag)));
+                answer -> {
+                    steps.close();
+                    answers.accept(built(answer, tag));
+                });
+        requireWithinLimits(finish);
+        return run;
+    }
+
+    /// What the function drafted is left to its submit, since it may come of reads that never held together.
+    private static void requireWithinLimits(Finish finish) {
+        var _ = NameRules.id(finish.getRun().getNameBytes());
+        finish.getReadsList().stream()
+                .flatMap(part -> part.getChecksList().stream())
+                .forEach(read -> NameRules.bound(read.getKeyBytes()));
     }
 
     private static ClientAnswer built(Answer answer, long tag) {

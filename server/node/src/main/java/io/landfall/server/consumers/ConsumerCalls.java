@@ -5,28 +5,36 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.core.directory.Catalog;
+import io.landfall.server.CallRunner;
+import io.landfall.server.budget.MemoryBudget;
+import io.landfall.server.budget.Requester;
 import io.landfall.server.calls.ClientAnswer;
 import io.landfall.server.calls.ClientCall;
+import io.landfall.server.calls.StepRunner;
 import io.landfall.server.calls.UnknownFields;
 import io.landfall.server.common.RequestLimits;
 import io.landfall.transact.Clocks;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /// Turns one client's calls about consumers into ordinary ones, and passes all others on. It stands between the client
 /// and its permissions.
 public final class ConsumerCalls {
-    private final BiConsumer<List<ClientCall>, Consumer<ClientAnswer>> inner;
+    private final CallRunner inner;
+    private final MemoryBudget budget;
+    private final Requester requester;
     private final Clocks clocks;
     private final Supplier<Catalog> catalog;
 
     /// @param inner runs calls with the client's rights, answers each once, and never throws
     public ConsumerCalls(
-            BiConsumer<List<ClientCall>, Consumer<ClientAnswer>> inner, Clocks clocks, Supplier<Catalog> catalog) {
+            CallRunner inner, MemoryBudget budget, Requester requester, Clocks clocks, Supplier<Catalog> catalog) {
         this.inner = inner;
+        this.budget = budget;
+        this.requester = requester;
         this.clocks = clocks;
         this.catalog = catalog;
     }
@@ -40,11 +48,11 @@ public final class ConsumerCalls {
         for (int i = 0; i < calls.size(); i++) {
             if (isOwn(calls.get(i))) {
                 calls.stream().filter(ConsumerCalls::isOwn).forEach(call -> start(call, answers));
-                inner.accept(calls.stream().filter(call -> !isOwn(call)).toList(), answers);
+                inner.run(calls.stream().filter(call -> !isOwn(call)).toList(), answers);
                 return;
             }
         }
-        inner.accept(calls, answers);
+        inner.run(calls, answers);
     }
 
     private static boolean isOwn(ClientCall call) {
@@ -54,30 +62,31 @@ public final class ConsumerCalls {
     }
 
     private void start(ClientCall call, Consumer<ClientAnswer> answers) {
+        StepRunner runner = new StepRunner(inner, budget, requester, UnaryOperator.identity());
         var _ = completedFuture(call.message())
-                .thenCompose(this::serve)
+                .thenCompose(message -> serve(message, runner))
                 .exceptionally(thrown -> Answer.newBuilder().setFailure(Steps.failureOf(thrown)))
-                .thenAccept(answer -> answers.accept(
-                        new ClientAnswer.Built(answer.setTag(call.tag()).build())));
+                .thenAccept(answer -> {
+                    runner.close();
+                    answers.accept(
+                            new ClientAnswer.Built(answer.setTag(call.tag()).build()));
+                });
     }
 
-    private CompletableFuture<Answer.Builder> serve(Call call) {
+    private CompletableFuture<Answer.Builder> serve(Call call, StepRunner runner) {
         UnknownFields.refuseAnywhereIn(call);
-        Steps steps = new Steps(
-                (step, answered) ->
-                        inner.accept(List.of(ClientCall.of(step)), answer -> answered.accept(answer.message())),
-                clocks,
-                RequestLimits.deadlineMillis(call.getDeadlineMillis()));
+        Steps steps = new Steps(runner, clocks, RequestLimits.deadlineMillis(call.getDeadlineMillis()));
         Answer.Builder answer = Answer.newBuilder();
         if (call.hasConsume()) {
             return new NextBatch(steps, call.getConsume()).run().thenApply(answer::setConsume);
         }
         Lags lags = new Lags(steps, catalog.get());
+        boolean isScrape = requester.equals(Requester.NODE);
         return call.hasMoveConsumer()
                 ? new Move(steps, call.getMoveConsumer())
                         .run()
                         .thenCompose(lags::of)
                         .thenApply(answer::setConsumer)
-                : lags.ofAll().thenApply(answer::setConsumers);
+                : new ConsumerList(steps, lags, isScrape).run().thenApply(answer::setConsumers);
     }
 }

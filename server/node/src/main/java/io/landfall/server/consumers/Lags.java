@@ -8,114 +8,63 @@ import com.google.protobuf.util.Timestamps;
 import io.landfall.api.Call;
 import io.landfall.api.Change;
 import io.landfall.api.ChangesResponse;
-import io.landfall.api.Collection;
 import io.landfall.api.Consumer;
 import io.landfall.api.ConsumerPlace;
-import io.landfall.api.Entry;
-import io.landfall.api.ListCollectionsRequest;
-import io.landfall.api.ListConsumersResponse;
 import io.landfall.api.OutcomeRequest;
-import io.landfall.api.ScanRequest;
 import io.landfall.core.directory.Catalog;
-import io.landfall.server.common.ApiException;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/// How far each consumer is behind. A collection that does not answer costs only its own consumers their figures.
+/// How far a consumer is behind.
 ///
 /// @param catalog gives the retentions
 record Lags(Steps steps, Catalog catalog) {
-    /// Each costs two calls.
-    private static final int MOST_IN_A_COLLECTION = 1_000;
-
     private static final int MOST_KEYS_COUNTED = 1_000;
 
-    CompletableFuture<ListConsumersResponse> ofAll() {
-        return steps.ask(Call.newBuilder().setListCollections(ListCollectionsRequest.getDefaultInstance()))
-                .thenCompose(answer -> all(answer.getCollections().getCollectionsList().stream()
-                        .map(Collection::getName)
-                        .filter(Place::holdsPlaces)
-                        .map(this::in)
-                        .toList()))
-                .thenApply(found -> ListConsumersResponse.newBuilder()
-                        .addAllConsumers(found.stream()
-                                .flatMap(List::stream)
-                                .sorted(Comparator.comparing(Consumer::getName))
-                                .toList())
-                        .build());
-    }
-
-    private CompletableFuture<List<Consumer>> in(String collection) {
-        var scan = ScanRequest.newBuilder()
-                .setCollection(collection)
-                .setPrefix(Place.KEYS)
-                .setLimit(MOST_IN_A_COLLECTION);
-        return steps.withHalfTheTime().tryTo(Call.newBuilder().setScan(scan)).thenCompose(answer -> {
-            List<CompletableFuture<Consumer>> found = new ArrayList<>();
-            answer.getScan().getEntriesList().forEach(key -> found.add(ofKey(collection, key)));
-            if (answer.hasFailure()) {
-                found.add(unlisted(collection, answer.getFailure().getMessage()));
-            } else if (!answer.getScan().getNextPageToken().isEmpty()) {
-                found.add(unlisted(collection, "only its first " + found.size() + " consumers are listed"));
-            }
-            return all(found);
-        });
-    }
-
-    /// A key counts only where its name says, or one tenant could speak for another's consumer.
-    private CompletableFuture<Consumer> ofKey(String collection, Entry key) {
-        try {
-            Place place = Place.of(key.getKey().substring(Place.KEYS.length()), key);
-            return place.collection().equals(collection)
-                    ? of(place)
-                    : unlisted(collection, "'" + key.getKey() + "' belongs in another collection; delete it");
-        } catch (ApiException notAPlace) {
-            return unlisted(collection, String.valueOf(notAPlace.getMessage()));
-        }
-    }
-
-    private static CompletableFuture<Consumer> unlisted(String collection, String why) {
-        return completedFuture(
-                Consumer.newBuilder().setName(collection).setProblem(why).build());
-    }
-
+    /// Never fails.
     CompletableFuture<Consumer> of(Place place) {
+        Consumer.Builder consumer = asPlaced(place);
+        return measure(consumer)
+                .exceptionally(
+                        thrown -> consumer.setProblem(Steps.failureOf(thrown).getMessage())
+                                .build());
+    }
+
+    /// What its place alone tells.
+    Consumer.Builder asPlaced(Place place) {
         ConsumerPlace value = place.value();
         Consumer.Builder consumer = Consumer.newBuilder().setName(place.name());
         if (!place.exists()) {
-            return completedFuture(consumer.build());
+            return consumer;
         }
         consumer.setPlace(value)
                 .setRevision(place.revision())
                 .setLag(ageOf(value.getTime()))
                 .setProblem(value.getFailure());
         long keptMillis = keptMillis(value.getCollection());
-        if (keptMillis > 0) {
-            consumer.setRetention(Durations.fromMillis(keptMillis));
-        }
+        return keptMillis > 0 ? consumer.setRetention(Durations.fromMillis(keptMillis)) : consumer;
+    }
+
+    /// Fills in what its collection tells, and fails as that does.
+    CompletableFuture<Consumer> measure(Consumer.Builder consumer) {
+        ConsumerPlace value = consumer.getPlace();
         if (value.getCollection().isEmpty()) {
             return completedFuture(consumer.build());
         }
         return steps.withHalfTheTime()
                 .tryTo(Call.newBuilder().setChanges(Batch.changesAfter(value).setLimit(1)))
                 .thenCompose(answer -> {
-                    Batch.requireNoGap(place.name(), answer);
+                    Batch.requireNoGap(consumer.getName(), answer);
                     return withLag(consumer, Steps.unlessFailed(answer).getChanges());
                 })
-                .thenCompose(listed -> value.hasRescan() ? withKeysLeft(listed) : completedFuture(listed))
-                .exceptionally(
-                        thrown -> consumer.setProblem(Steps.failureOf(thrown).getMessage())
-                                .build());
+                .thenCompose(listed -> value.hasRescan() ? withKeysLeft(consumer) : completedFuture(listed));
     }
 
-    private CompletableFuture<Consumer> withKeysLeft(Consumer consumer) {
+    private CompletableFuture<Consumer> withKeysLeft(Consumer.Builder consumer) {
         return steps.withHalfTheTime()
                 .ask(Call.newBuilder()
                         .setScan(Batch.keysAfter(consumer.getPlace()).setLimit(MOST_KEYS_COUNTED)))
-                .thenApply(answer -> consumer.toBuilder()
-                        .setBehind(consumer.getBehind() + answer.getScan().getEntriesCount())
+                .thenApply(answer -> consumer.setBehind(
+                                consumer.getBehind() + answer.getScan().getEntriesCount())
                         .build());
     }
 
@@ -147,10 +96,5 @@ record Lags(Steps steps, Catalog catalog) {
     private com.google.protobuf.Duration ageOf(Timestamp time) {
         long millis = Timestamps.isValid(time) ? Timestamps.toMillis(time) : 0;
         return Durations.fromMillis(Math.max(0, steps.nowMicros() / 1_000 - millis));
-    }
-
-    private static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> each) {
-        return CompletableFuture.allOf(each.toArray(CompletableFuture[]::new))
-                .thenApply(_ -> each.stream().map(CompletableFuture::resultNow).toList());
     }
 }

@@ -10,10 +10,14 @@ import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.Failure;
 import io.landfall.server.common.ApiException;
+import io.landfall.server.common.RequestLimits;
 import io.landfall.transact.Clocks;
 import io.landfall.transact.Cluster;
+import io.landfall.transact.SideBySide;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 
 /// The ordinary calls that one request makes, within its deadline. Nothing is tried twice: its client sends it again.
 final class Steps {
@@ -40,6 +44,16 @@ final class Steps {
     /// For steps whose silence must leave time for others.
     Steps withHalfTheTime() {
         return new Steps(cluster, clocks, leftMillis() / 2);
+    }
+
+    /// See [SideBySide#forEach]. The steps send a name, a cursor and a key at most.
+    <T> CompletableFuture<Void> forEach(List<T> items, int mostAtOnce, Function<T, CompletableFuture<?>> step) {
+        return SideBySide.forEach(cluster, items, mostAtOnce, RequestLimits.KEY_BYTES, step);
+    }
+
+    /// See [Cluster#tryToKeep].
+    boolean tryToKeep(long heapBytes) {
+        return cluster.tryToKeep(heapBytes);
     }
 
     long nowMicros() {
@@ -85,11 +99,13 @@ final class Steps {
             case CompletionException wrapper when wrapper.getCause() instanceof Throwable cause -> failureOf(cause);
             case Refused refused -> refused.failure;
             case ApiException refusal -> refusal.toFailure();
+            case SideBySide.NoRoom full ->
+                new ApiException(Status.Code.RESOURCE_EXHAUSTED, String.valueOf(full.getMessage())).toFailure();
             default -> new ApiException(Status.Code.INTERNAL, thrown.toString()).toFailure();
         };
     }
 
-    private long leftMillis() {
+    long leftMillis() {
         return NANOSECONDS.toMillis(deadlineNanos - clocks.nanoTime());
     }
 }

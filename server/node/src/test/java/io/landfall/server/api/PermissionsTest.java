@@ -13,6 +13,7 @@ import io.grpc.Status;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.Fate;
+import io.landfall.api.NodeStatus;
 import io.landfall.api.Outcome;
 import io.landfall.api.PartialsResponse;
 import io.landfall.security.Authority;
@@ -140,6 +141,19 @@ class PermissionsTest {
         assertThat(send(HttpMethod.PUT, "/v1/collections/orders-1", secured.bearer("", "admin:orders-"), "")
                         .code())
                 .isEqualTo(OK);
+    }
+
+    @Test
+    void aStatusNamesTheRetentionsOnlyOfCollectionsThatTheTokenMayRead() throws Exception {
+        NodeStatus.Builder status = secured.node.status.toBuilder();
+        status.getRetentionBuilder().addCollectionsBuilder().setName("orders-1");
+        status.getRetentionBuilder().addCollectionsBuilder().setName("layoffs");
+        secured.node.status = status.build();
+
+        assertThat(get("/v1/status", secured.bearer("", "read:orders-")).toString())
+                .contains("orders-1")
+                .doesNotContain("layoffs");
+        assertThat(get("/v1/status", secured.bearer("", "read")).toString()).contains("orders-1", "layoffs");
     }
 
     @Test

@@ -8,6 +8,8 @@ import io.landfall.api.AuditResponse;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,6 +51,38 @@ class AuditTrailTest {
         AuditTrail trail = new AuditTrail(folder.resolve("gone"));
         trail.add(call("lost"));
         assertThat(trail.read().join().getMissing()).isEqualTo(1);
+    }
+
+    @Test
+    void noFloodPushesOutTheCallsOfOtherTokensOrTheOtherCallsOfItsOwn(@TempDir Path folder) {
+        AuditTrail trail = new AuditTrail(folder, 4_000, Runnable::run);
+        trail.add(call("").setBy("operator").setMethod("Revoke"));
+        trail.add(call("").setBy("tenant").setMethod("DropCollection").setCollection("invoices"));
+        for (int i = 0; i < 300; i++) {
+            trail.add(call("").setBy("tenant").setMethod("Erase").setCollection("scratch"));
+            trail.add(call("").setBy("other").setMethod("DropCollection").setCollection("c" + i));
+        }
+
+        AuditResponse kept = trail.read().join();
+        assertThat(kept.getCallsCount()).isLessThan(150);
+        assertThat(kept.getSampled()).isBetween(2, 30);
+        assertThat(kept.getCalls(0).getMethod()).isEqualTo("Revoke");
+        assertThat(kept.getCalls(1).getCollection()).isEqualTo("invoices");
+    }
+
+    @Test
+    void whileTheDiskHangsAFloodIsCountedAndNotKeptAndOthersCallsStillAre(@TempDir Path folder) {
+        List<Runnable> disk = new ArrayList<>();
+        AuditTrail trail = new AuditTrail(folder, 1 << 20, disk::add);
+        IntStream.range(0, 100_000).forEach(_ -> trail.add(call("").setBy("tenant")));
+        trail.add(call("").setBy("operator"));
+        var read = trail.read();
+
+        assertThat(disk).hasSize(2);
+        disk.forEach(Runnable::run);
+        AuditResponse kept = read.join();
+        assertThat(kept.getCallsCount()).isLessThan(AuditTrail.MOST_WAITING).isEqualTo(100_001 - kept.getMissing());
+        assertThat(kept.getCallsList().getLast().getBy()).isEqualTo("operator");
     }
 
     private static AdminCall.Builder call(String request) {

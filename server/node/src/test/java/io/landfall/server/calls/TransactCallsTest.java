@@ -10,6 +10,8 @@ import io.landfall.api.Call;
 import io.landfall.api.Finish;
 import io.landfall.api.Outcome;
 import io.landfall.api.Transaction;
+import io.landfall.server.budget.MemoryBudget;
+import io.landfall.server.budget.Requester;
 import io.landfall.server.common.ApiException;
 import io.landfall.transact.Clocks;
 import io.landfall.transact.Room;
@@ -23,6 +25,7 @@ class TransactCallsTest implements Clocks {
     private final List<List<Call>> batches = new ArrayList<>();
     private final List<Runnable> unanswered = new ArrayList<>();
     private final List<Answer> answers = new ArrayList<>();
+    private final MemoryBudget budget = MemoryBudget.forHeap(256 << 20);
 
     @Test
     void theUsualFinishesOfOneMessageAreSubmittedTogetherAndOnlyTheFirstRunsAreNewWork() {
@@ -30,6 +33,8 @@ class TransactCallsTest implements Clocks {
         new TransactCalls(
                         (steps, _) -> isNewWork.addAll(
                                 steps.stream().map(ClientCall::isNewWork).toList()),
+                        budget,
+                        Requester.NODE,
                         Room.NONE,
                         this)
                 .run(decoded(finish(1, "a"), finish(2, "b").setBegun(true)), _ -> {});
@@ -92,7 +97,7 @@ class TransactCallsTest implements Clocks {
     }
 
     private void run(Call.Builder... calls) {
-        new TransactCalls(this::commitLater, Room.NONE, this)
+        new TransactCalls(this::commitLater, budget, Requester.NODE, Room.NONE, this)
                 .run(decoded(calls), answer -> answers.add(answer.message()));
     }
 
