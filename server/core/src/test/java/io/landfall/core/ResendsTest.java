@@ -17,6 +17,7 @@ import io.landfall.core.model.Value;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Encoder;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /// A hundred transactions are open between one coordinator and one collection.
@@ -54,6 +55,38 @@ class ResendsTest {
                         .map(sent -> ((ToCollection.Pend) sent.message()).ticket())
                         .distinct())
                 .hasSize(OPEN);
+    }
+
+    /// A fault that ends just within the hold leaves half a second for the COMMIT to arrive.
+    @Test
+    void everyCommitIsRepeatedInEachHalfSecondThoughNoneIsAnswered() {
+        Rig rig = coordinator();
+        IntStream.range(0, OPEN).forEach(i -> staged(rig, i));
+
+        assertEachIsRepeatedThroughoutTheHold(rig, ToCollection.Step.Verb.COMMIT);
+    }
+
+    @Test
+    void soIsEveryQuestionOfASuccessorAfterAQuarterOfTheHold() {
+        Rig rig = coordinator();
+        rig.elect();
+        rig.pass(2_500);
+
+        assertEachIsRepeatedThroughoutTheHold(rig, ToCollection.Step.Verb.INQUIRE);
+    }
+
+    private static void assertEachIsRepeatedThroughoutTheHold(Rig rig, ToCollection.Step.Verb verb) {
+        for (int millis = 0; millis < 10_000; millis += 600) {
+            rig.sent.clear();
+            rig.pass(600);
+            assertThat(rig.sent.stream()
+                            .map(Rig.Sent::message)
+                            .filter(message -> message instanceof ToCollection.Step step && step.verb() == verb)
+                            .map(message -> ((ToCollection.Step) message).ticket())
+                            .distinct())
+                    .as("after %d ms", millis)
+                    .hasSize(OPEN);
+        }
     }
 
     @Test
