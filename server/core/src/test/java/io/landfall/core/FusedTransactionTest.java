@@ -11,24 +11,31 @@ import io.landfall.core.ledger.LedgerReplica;
 import io.landfall.core.message.BetweenShards.CutOrder;
 import io.landfall.core.message.BetweenShards.CutReport;
 import io.landfall.core.message.BetweenShards.CutStep;
+import io.landfall.core.message.Message;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.CallOrigin;
 import io.landfall.core.model.Included;
 import io.landfall.core.model.InternalKeys;
 import io.landfall.core.model.Part;
 import io.landfall.core.model.PartState;
 import io.landfall.core.model.Reason;
 import io.landfall.core.model.Retention;
+import io.landfall.core.model.Ticket;
 import io.landfall.core.model.TransactionHeader;
 import io.landfall.core.model.TransactionId;
+import io.landfall.core.model.TransactionMetadata;
 import io.landfall.core.model.TransactionOutcome;
 import io.landfall.core.runtime.Convoy;
 import io.landfall.core.runtime.Joint;
+import io.landfall.core.runtime.SizeLimits;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Encoder;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +43,8 @@ import org.junit.jupiter.api.Test;
 class FusedTransactionTest implements Convoy {
     private static final int A = 20;
     private static final Part PLAIN = new Part(Part.UNCHECKED, List.of(Rivals.put(Bytes.of("key"), 1)));
+    private static final TransactionMetadata LONG_TEXTS = new TransactionMetadata(
+            Bytes.of("l".repeat(64)), Bytes.EMPTY, Bytes.of("r".repeat(1_024)), Bytes.of("a".repeat(256)), 1);
 
     private final Rig rig = new Rig(
             1,
@@ -133,6 +142,44 @@ class FusedTransactionTest implements Convoy {
     }
 
     @Test
+    void itsBlockIsToldAllThatItsShardWillWrite() {
+        Bytes name = Bytes.of("booking");
+        List<Integer> collections = IntStream.range(A, A + 64).boxed().toList();
+        rig.majority(false);
+        send(new TransactionId(name, 1), collections, new Part(3, PLAIN.touches()), TransactionMetadata.NONE);
+        Bytes longKey = Bytes.of("k".repeat(1_024));
+        Ticket ticket = ((ToCollection.Pend) rig.sent.getFirst().message()).ticket();
+        rig.receiveTogether(collections.stream()
+                .map(collection -> new ToLedger.PartReply(
+                        ticket,
+                        collection,
+                        ToCollection.Pend.QUESTION,
+                        new PartState.Refused(Reason.OUT_OF_BOUNDS, longKey)))
+                .toArray(Message[]::new));
+        rig.majority(true);
+        send(new TransactionId(name, 2), List.of(A), PLAIN, LONG_TEXTS);
+        Played joint = joints.getLast().pass();
+        int told = joint.owner.recordBytes();
+        rig.largestEntryBytes = 0;
+        joint.record(1);
+
+        assertThat(rig.largestEntryBytes).isBetween(64 << 10, told);
+    }
+
+    @Test
+    void thoseThatWaitedForItsNameAreNotDecidedWithinItsShare() {
+        Played joint = submit("booking").pass();
+        int waiters = 10_000;
+        for (int attempt = 2; attempt < 2 + waiters; attempt++) {
+            send(new TransactionId(Bytes.of("booking"), attempt), List.of(A), PLAIN, LONG_TEXTS);
+        }
+        joint.record(1);
+
+        assertThat(outcomes()).hasSize(1 + waiters);
+        assertThat(rig.largestEntryBytes).isLessThan(2 * SizeLimits.USUAL.fullBytes());
+    }
+
+    @Test
     void aHinderedOneTakesTwoRoundsOnceItsKeysAreFree() {
         Played joint = submit("booking");
         joint.owner.checked(false);
@@ -217,10 +264,22 @@ class FusedTransactionTest implements Convoy {
     }
 
     private void send(TransactionId id, Part part) {
+        send(id, List.of(A), part, TransactionMetadata.NONE);
+    }
+
+    private void send(TransactionId id, List<Integer> collections, Part part, TransactionMetadata metadata) {
         Encoder body = new Encoder();
         part.write(body);
         rig.receive(new ToLedger.Submit(
-                new TransactionHeader(id, 7, 1, 10_000), List.of(A), List.of(body.toArray()), 5_000, 15_000));
+                new TransactionHeader(id, 7, 1, 10_000),
+                collections,
+                Collections.nCopies(collections.size(), body.toArray()),
+                5_000,
+                15_000,
+                CallOrigin.NONE,
+                false,
+                Bytes.EMPTY,
+                metadata));
     }
 
     private void order(CutStep... steps) {

@@ -150,6 +150,11 @@ final class FusedTransaction implements Joint.Owner, CutGate.Awaited {
     }
 
     @Override
+    public int recordBytes() {
+        return record.bytesToLand(binding);
+    }
+
+    @Override
     public void record(List<TransactionOutcome.Share> committedParts) {
         phase = Phase.OVER;
         TransactionOutcome outcome = new TransactionOutcome(
@@ -164,7 +169,7 @@ final class FusedTransaction implements Joint.Owner, CutGate.Awaited {
         transactions.cutGate().closed(this, outcome, positionBefore);
         ledger.proposals().afterCommit(() -> answer(outcome));
         close();
-        serveWaiting();
+        serveWaitingAfterTheShare();
     }
 
     private void answer(TransactionOutcome commit) {
@@ -189,6 +194,17 @@ final class FusedTransaction implements Joint.Owner, CutGate.Awaited {
 
     private void releaseMemory() {
         context.memory().release(from.client(), CoordinatedTransaction.heapBytes(submit, record));
+    }
+
+    /// Any number may wait, and each may decide a loss, which [#recordBytes] has not counted.
+    private void serveWaitingAfterTheShare() {
+        if (waiting != null) {
+            context.soon(() -> {
+                if (!ledger.proposals().hasEnded()) {
+                    serveWaiting();
+                }
+            });
+        }
     }
 
     private void serveWaiting() {

@@ -14,6 +14,9 @@ public interface Joint {
         /// @param passed whether every part holds its keys
         void checked(boolean passed);
 
+        /// The most that [#record] writes. A share cannot be split, so a block is closed by this count.
+        int recordBytes();
+
         /// Writes its row, within the shard's share.
         void record(List<TransactionOutcome.Share> committedParts);
     }

@@ -43,7 +43,7 @@ final class JointRun implements Joint, Runnable {
         this.client = client;
         this.owner = owner;
         parts = new PartRun[submit.collections().size()];
-        int sum = 0;
+        int sum = owner.recordBytes();
         for (int i = 0; i < parts.length; i++) {
             byte[] body = submit.bodies().get(i);
             parts[i] = new PartRun(this, convoy.member(submit.collections().get(i)), body);
