@@ -29,6 +29,11 @@ public interface Leadership {
         return List.of();
     }
 
+    /// The voters that do not keep up, in order.
+    default List<Integer> votersBehind() {
+        return List.of();
+    }
+
     /// Whether one node is to lead this group together with others, and enough nodes are left for that to pay.
     default boolean isGathered() {
         return false;

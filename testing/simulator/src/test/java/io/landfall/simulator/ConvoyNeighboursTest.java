@@ -13,12 +13,12 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/// Followers and expiries of a collection that is in a convoy. With a shard on each node, some of its names are fused.
+/// Followers and expiries of a collection that is in a convoy.
 class ConvoyNeighboursTest {
     private static final int TRIES = 25;
 
     @AutoClose
-    private final Scene scene = new Scene(Plans.idle(5, List.of("a")));
+    private final Scene scene = new Scene(SimulatedCluster::giveEveryMachineSeveralLoops, Plans.idle(5, List.of("a")));
 
     @Test
     void aFusedCommitEndsAFollowersWaitAtOnce() {

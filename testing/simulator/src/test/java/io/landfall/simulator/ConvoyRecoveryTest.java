@@ -34,7 +34,7 @@ class ConvoyRecoveryTest {
             Plans.idle(1, IntStream.range(0, 24).mapToObj(i -> "c" + i).toList());
 
     @AutoClose
-    private final Scene scene = new Scene(PLAN);
+    private final Scene scene = new Scene(SimulatedCluster::giveEveryMachineSeveralLoops, PLAN);
 
     private Host leader;
     private String a;
@@ -184,8 +184,12 @@ class ConvoyRecoveryTest {
 
     @Test
     void aMemberThatMissedTheJoinDoesNotSpeakForItsGroup() {
+        scene.setFaults("stalls { step: INQUIRE }");
+        scene.pass(1);
+        // A group whose member has long been behind joins no convoy of the others.
         scene.world.wires().mute(groupOfB, leader.site(), others().getFirst().site());
-        formTheNextConvoy();
+        scene.setFaults("");
+        scene.pass(0.5);
         scene.commit(addTo(a, b));
         silenceB();
         loseTheLeader();

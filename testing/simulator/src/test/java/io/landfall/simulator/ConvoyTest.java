@@ -200,6 +200,54 @@ class ConvoyTest {
         assertThat(count("share_discarded")).isZero();
     }
 
+    /// The leader's zone of two is lost while a third node lags in one collection, which is left without a majority.
+    @Test
+    void aCollectionWithAMemberThatLagsStopsNoOther() {
+        Host leader = leader();
+        List<Host> followers = scene.cluster.members().stream()
+                .filter(host -> !host.equals(leader))
+                .toList();
+        int behind = scene.call("list_collections {}").getCollections().getCollectionsList().stream()
+                .filter(collection -> collection.getName().equals("b"))
+                .findFirst()
+                .orElseThrow()
+                .getId();
+        Host lagging = followers.getFirst();
+        scene.cluster.members().forEach(from -> scene.world.wires().mute(behind, from.site(), lagging.site()));
+        for (int i = 0; i < 10; i++) {
+            scene.commit(inBoth("key", i));
+            scene.pass(0.5);
+        }
+        long before = fused();
+        scene.commit(part("a", put("key", 10, "")) + part("c", put("key", 10, "")));
+        assertThat(scene.world.runUntil(() -> scene.count("fused") > before, Duration.ofSeconds(1)))
+                .as("the others still fuse")
+                .isTrue();
+        scene.commit(inBoth("last", 1) + part("c", put("last", 1, "")));
+        leader.machine.crash();
+        followers.getLast().machine.crash();
+        scene.callThrough(lagging.id());
+        scene.pass(3);
+
+        scene.commit(part("a", put("after", 1, "")) + part("c", put("after", 1, "")));
+        assertThat(scene.call("deadline_millis: 500 read { collection: 'b' keys: 'key' }")
+                        .hasFailure())
+                .isTrue();
+    }
+
+    @Test
+    void aCellWhoseLeadersAreSpreadFormsNoConvoy() {
+        try (Scene spread = new Scene(SimulatedCluster::giveEveryMachineOneLoop, Plans.idle(5, List.of("a", "b")))) {
+            spread.pass(10);
+            for (int i = 0; i < 20; i++) {
+                spread.commit(part("a", put("key", i, "")));
+            }
+            spread.pass(1);
+
+            assertThat(spread.count("convoy")).isZero();
+        }
+    }
+
     @Test
     void theFaultHookStillMakesAPartial() {
         scene.makePartial("victim", "a", "b", put("victim", 1, ""));

@@ -22,6 +22,9 @@ public final class ConvoyMember {
     /// How much of its use so far is kept at each look.
     private static final double USE_KEPT = 0.95;
 
+    /// A voter that is behind for less would delay a convoy's end no longer than an election does.
+    private static final int LOOKS_UNTIL_LAGGING = 10;
+
     final int group;
     final int term;
     final ConvoyLoop loop;
@@ -41,6 +44,9 @@ public final class ConvoyMember {
     private final LeaderRunner runner;
 
     private volatile List<Integer> voters = List.of();
+    private volatile List<Integer> lagging = List.of();
+    private List<Integer> behindAtLastLook = List.of();
+    private int looksBehind;
     private volatile double use;
     private long requestsAtLastLook;
 
@@ -91,6 +97,11 @@ public final class ConvoyMember {
         return voters;
     }
 
+    /// The voters that have long been behind.
+    List<Integer> lagging() {
+        return lagging;
+    }
+
     /// How busy it has lately been.
     double use() {
         return use;
@@ -110,6 +121,7 @@ public final class ConvoyMember {
         use = USE_KEPT * use + (double) (runner.requests() - requestsAtLastLook);
         requestsAtLastLook = runner.requests();
         voters = votersIfFit();
+        lookForLaggingVoters();
         if (convoy instanceof RunningConvoy joined && !isLeaving) {
             if (!voters.equals(joined.roster().voters())) {
                 joined.drain();
@@ -124,8 +136,19 @@ public final class ConvoyMember {
         }
     }
 
+    private void lookForLaggingVoters() {
+        List<Integer> behind = leadership.votersBehind();
+        looksBehind = behind.equals(behindAtLastLook) ? Math.min(looksBehind + 1, LOOKS_UNTIL_LAGGING) : 0;
+        behindAtLastLook = behind;
+        lagging = looksBehind == LOOKS_UNTIL_LAGGING ? behind : List.of();
+    }
+
+    /// A spread cell would fuse few transactions, and still make its groups depend on each other.
     private List<Integer> votersIfFit() {
-        return roleLog.isHandingOver() || !runner.mayBeInConvoy() || convoys.isGivenUp(group)
+        return !leadership.isGathered()
+                        || roleLog.isHandingOver()
+                        || !runner.mayBeInConvoy()
+                        || convoys.isGivenUp(group)
                 ? List.of()
                 : leadership.votersIfOneIsSpare();
     }

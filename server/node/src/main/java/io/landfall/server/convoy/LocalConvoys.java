@@ -31,8 +31,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Forms one [RunningConvoy] after another out of the groups that this node leads, and that have the same voters with
-/// one to
-/// spare. Nothing here bears on what is true.
+/// one to spare. They must also agree on which voter lags, so that any two lost nodes take the majority of all of them
+/// or of none. Nothing here bears on what is true.
 ///
 /// Time is counted in *looks*, so a node that was paused does not blame its groups for that.
 public final class LocalConvoys implements ConvoyLeader {
@@ -56,6 +56,11 @@ public final class LocalConvoys implements ConvoyLeader {
 
     private static final int LONGEST_REST_LOOKS = 1_280;
 
+    /// The groups notice a lost node a few looks apart.
+    private static final int MOST_LOOKS_OF_DISAGREEMENT = 5;
+
+    private record Voters(List<Integer> all, List<Integer> lagging) {}
+
     /// @param looks how long it was told to rest
     private record Rest(long untilLook, int looks) {}
 
@@ -78,6 +83,7 @@ public final class LocalConvoys implements ConvoyLeader {
     private long lastOpenAtLook;
     private int chosenAtLastLook;
     private int looksWithArrivals;
+    private int looksOfDisagreement;
 
     /// @param loops a group runs on the one whose index is its number, modulo their count
     /// @param mayFuse any thread may call
@@ -221,7 +227,10 @@ public final class LocalConvoys implements ConvoyLeader {
         RunningConvoy convoy = latest;
         if (convoy != null && !convoy.hasEnded()) {
             lastOpenAtLook = looks;
-            if (!mayFuse() || (isCalm && isWorthMakingWayFor(chosen, convoy))) {
+            looksOfDisagreement = convoy.agreesOnWhoLags() ? 0 : looksOfDisagreement + 1;
+            if (!mayFuse()
+                    || looksOfDisagreement > MOST_LOOKS_OF_DISAGREEMENT
+                    || (isCalm && isWorthMakingWayFor(chosen, convoy))) {
                 isMakingWay = true;
                 convoy.drain();
             }
@@ -253,11 +262,12 @@ public final class LocalConvoys implements ConvoyLeader {
 
     /// The largest set that could be a convoy, in the order of the groups. Some may still be in the last.
     private List<ConvoyMember> choose() {
-        Map<List<Integer>, List<ConvoyMember>> byVoters = new LinkedHashMap<>();
+        Map<Voters, List<ConvoyMember>> byVoters = new LinkedHashMap<>();
         for (ConvoyMember member : members.values()) {
             List<Integer> voters = member.voters();
             if (!voters.isEmpty() && !(rests.get(member.group) instanceof Rest rest && looks < rest.untilLook)) {
-                byVoters.computeIfAbsent(voters, _ -> new ArrayList<>()).add(member);
+                byVoters.computeIfAbsent(new Voters(voters, member.lagging()), _ -> new ArrayList<>())
+                        .add(member);
             }
         }
         return byVoters.values().stream()
@@ -304,6 +314,7 @@ public final class LocalConvoys implements ConvoyLeader {
         RunningConvoy convoy = new RunningConvoy(this, new Roster(id, voters, terms), free, fullBytes);
         latest = convoy;
         haveAllLeft = false;
+        looksOfDisagreement = 0;
         formedAtLook = looks;
         lastOpenAtLook = looks;
         convoy.start();

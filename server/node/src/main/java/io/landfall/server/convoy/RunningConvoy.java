@@ -78,6 +78,10 @@ final class RunningConvoy implements Convoy {
         return requireNonNull(byGroup.get(group));
     }
 
+    boolean agreesOnWhoLags() {
+        return members.stream().map(ConvoyMember::lagging).distinct().count() == 1;
+    }
+
     boolean admits() {
         return admits;
     }

@@ -4,6 +4,7 @@ import io.microraft.RaftEndpoint;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -138,15 +139,17 @@ final class ProgressTracker {
         return keepingUp > members.voters().size() / 2 + 1;
     }
 
-    /// How many of the other voters answer, have not stalled, and are no further behind than a far one may be.
-    int keepingUp(Configuration members) {
+    /// The other voters that answer, have not stalled, and are no further behind than a far one may be.
+    List<Integer> keepingUp(Configuration members) {
         long committed = committedLately.isEmpty() ? committedAtLastBeat : committedLately.getFirst();
-        int count = 0;
+        List<Integer> sound = new ArrayList<>();
         for (int voter : members.voters()) {
             Peer peer = new Peer(voter);
-            count += answeredWithin(peer, TimeoutTicks.SILENCE) && holds(peer, committed) && !isStalled(voter) ? 1 : 0;
+            if (answeredWithin(peer, TimeoutTicks.SILENCE) && holds(peer, committed) && !isStalled(voter)) {
+                sound.add(voter);
+            }
         }
-        return count;
+        return sound;
     }
 
     /// It may answer and keep up, but it could not lead.
