@@ -8,6 +8,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
 import io.landfall.api.Outcome;
 import io.landfall.api.Reason;
 import io.landfall.backup.Backup;
@@ -29,6 +31,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -77,6 +81,26 @@ class BucketBackupTest {
                 .map(object -> new String(object, ISO_8859_1))
                 .noneMatch(text -> text.contains("orders") || text.contains("booking"));
         assertThat(temp).isEmptyDirectory();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 130})
+    void theNewestCutIsFoundInWhateverOrderTheStoreLists(int saves) {
+        bucket.listsBy = Comparator.reverseOrder();
+        follow(
+                bucket.folder(),
+                Rotation.NONE,
+                Collections.<Runnable>nCopies(saves, this::commit).toArray(Runnable[]::new));
+        assertThat(bucket.objects).hasSizeGreaterThan(saves);
+
+        for (int seed = 0; seed < 3; seed++) {
+            HashFunction hash = Hashing.murmur3_32_fixed(seed);
+            bucket.listsBy = Comparator.comparingInt(
+                    name -> hash.hashUnencodedChars(name).asInt());
+            commit();
+            backUp(false);
+        }
+        assertRestores(bucket.folder(), commits);
     }
 
     @Test

@@ -12,7 +12,9 @@ import io.landfall.simulator.world.World;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -36,6 +38,9 @@ final class SimulatedBucket implements Bucket {
     boolean repeatsWrites;
 
     boolean ignoresConditions;
+
+    /// S3 promises no order for some kinds of bucket.
+    Comparator<String> listsBy = Comparator.naturalOrder();
 
     /// Says whether a listing is to come back empty, as from a store that is starting.
     BooleanSupplier listsNothing = () -> false;
@@ -96,6 +101,7 @@ final class SimulatedBucket implements Bucket {
     @Override
     public List<Item> list(String folder, int most) {
         return objects.subMap(folder + "/", folder + "0").entrySet().stream()
+                .sorted(Map.Entry.comparingByKey(listsBy))
                 .limit(listsNothing.getAsBoolean() ? 0 : most)
                 .map(object -> new Item(object.getKey().substring(folder.length() + 1), object.getValue().length))
                 .toList();

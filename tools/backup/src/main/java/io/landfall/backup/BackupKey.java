@@ -1,6 +1,5 @@
 package io.landfall.backup;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
@@ -60,9 +59,9 @@ public final class BackupKey {
     /// No message quotes the file.
     public static BackupKey read(Path file) throws IOException {
         try (InputStream in = Files.newInputStream(file)) {
-            String text = new String(in.readNBytes(LONGEST_FILE), ISO_8859_1);
-            byte[] secret = Base64.getDecoder().decode(text.replaceAll("[\r\n]", ""));
-            if (secret.length < KEY_BYTES || text.length() == LONGEST_FILE) {
+            byte[] content = in.readNBytes(LONGEST_FILE);
+            byte[] secret = Base64.getDecoder().decode(new String(content, UTF_8).replaceAll("[\\s\\uFEFF]", ""));
+            if (secret.length < KEY_BYTES || content.length == LONGEST_FILE) {
                 throw noKeyIn(file);
             }
             return new BackupKey(secret);

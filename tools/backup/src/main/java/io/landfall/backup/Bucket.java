@@ -18,7 +18,7 @@ public interface Bucket {
 
     boolean has(String name);
 
-    /// The first objects in the folder, in order, by their names within it.
+    /// Some of the folder's objects, in any order, by their names within it. It gives all, unless there are more.
     List<Item> list(String folder, int most);
 
     /// In order. Some stores list a folder whose objects have all been deleted.

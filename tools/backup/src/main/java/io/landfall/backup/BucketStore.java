@@ -175,7 +175,7 @@ public final class BucketStore implements ChainStore {
     ///
     /// @param keepsTheMark so that the name is not used again, while a paused backup may still write under it
     private static void deleteObjects(ChainObjects objects, boolean keepsTheMark) {
-        List<ChainObjects.Listed> all = objects.list(Integer.MAX_VALUE).reversed();
+        List<ChainObjects.Listed> all = objects.list().reversed();
         // Only the mark itself allows this, and never a listing that came back empty.
         if (all.isEmpty() || !objects.kindOf(all.getLast().number()).equals(Optional.of(Kind.DELETED))) {
             return;

@@ -47,7 +47,7 @@ final class ChainDownload {
     }
 
     private void download(Spool into, long newest, byte[] newestSalt) {
-        List<ChainObjects.Listed> wanted = objects.list(Integer.MAX_VALUE).reversed().stream()
+        List<ChainObjects.Listed> wanted = objects.list().reversed().stream()
                 .filter(object -> object.number() > reached && object.number() <= newest)
                 .toList();
         for (int i = 0; i < newest - reached; i++) {

@@ -1,5 +1,7 @@
 package io.landfall.backup;
 
+import static java.util.Comparator.comparingLong;
+
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -9,6 +11,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /// The encrypted objects of one chain, numbered from 1 without a gap. None ever changes, and each is created only if
 /// its name is free. So of two backups that would add the same one, exactly one does.
@@ -17,8 +20,11 @@ final class ChainObjects {
 
     record Found(long number, byte[] salt, Segment segment, ByteBuffer pages) {}
 
-    /// Names count down from here, so that a listing begins with the newest.
+    /// Names count down from here, so that a listing in their order begins with the newest.
     private static final long NAMES = 10_000_000_000L;
+
+    /// A store that lists this many in a row lists in order. S3 does not promise that for every kind of bucket.
+    private static final int ORDERED_RUN = 100;
 
     private static final int MOST_AT_ONCE = 32;
     private static final int MOST_BYTES_AT_ONCE = 96 << 20;
@@ -39,7 +45,13 @@ final class ChainObjects {
     }
 
     /// Newest first.
-    List<Listed> list(int most) {
+    List<Listed> list() {
+        return listAsTheStoreDoes(Integer.MAX_VALUE).stream()
+                .sorted(comparingLong(Listed::number).reversed())
+                .toList();
+    }
+
+    private List<Listed> listAsTheStoreDoes(int most) {
         return bucket.list(chain, most).stream()
                 .filter(item -> item.name().matches("9[0-9]{9}"))
                 .map(item -> new Listed(NAMES - Long.parseLong(item.name()), item.bytes()))
@@ -48,9 +60,11 @@ final class ChainObjects {
 
     /// 0 if there is none.
     long newest() {
-        List<Listed> first = list(1);
-        // Strays may come first, such as the empty object that some tools make for a folder.
-        List<Listed> found = first.isEmpty() ? list(Integer.MAX_VALUE) : first;
+        List<Listed> first = listAsTheStoreDoes(ORDERED_RUN);
+        boolean isInOrder = first.size() >= ORDERED_RUN
+                && IntStream.range(0, first.size())
+                        .allMatch(i -> first.get(i).number() == first.getFirst().number() - i);
+        List<Listed> found = isInOrder ? first : list();
         return found.isEmpty() ? 0 : found.getFirst().number();
     }
 

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
@@ -40,6 +39,9 @@ public final class S3Bucket implements Bucket {
     private static final int PAGE = 1000;
     private static final int PRECONDITION_FAILED = 412;
 
+    /// A store reads this much of a request before it answers, whatever the answer.
+    private static final int ALWAYS_READ_BYTES = 64 << 10;
+
     /// Beside every 5xx but 501. A 409 says that a rival's write of the same name is under way.
     private static final Set<Integer> WORTH_REPEATING = Set.of(408, 409, 429);
 
@@ -51,6 +53,7 @@ public final class S3Bucket implements Bucket {
     private final Duration patience;
     private final Reporter reporter;
 
+    private volatile boolean hasWritten;
     private volatile long warnedNanos = System.nanoTime();
 
     /// It makes no request.
@@ -92,12 +95,7 @@ public final class S3Bucket implements Bucket {
     public boolean create(String name, byte[] content) {
         Duration limit = LONGEST_SILENCE.plusSeconds(content.length / SLOWEST_BYTES_PER_SECOND);
         String digest = Md5Utils.md5AsBase64(content);
-        AtomicBoolean hasTried = new AtomicBoolean();
         return call("write to", () -> {
-            // A store that refuses a large object early may break the connection, and its answer is then never read.
-            if (hasTried.getAndSet(true) && exists(name)) {
-                return false;
-            }
             try {
                 var _ = client.putObject(
                         request -> request.bucket(url.bucket())
@@ -106,9 +104,16 @@ public final class S3Bucket implements Bucket {
                                 .contentMD5(digest)
                                 .overrideConfiguration(settings -> settings.apiCallAttemptTimeout(limit)),
                         RequestBody.fromBytes(content));
+                hasWritten = true;
                 return true;
             } catch (S3Exception e) {
                 if (e.statusCode() != PRECONDITION_FAILED) {
+                    throw e;
+                }
+                return false;
+            } catch (SdkException | UncheckedIOException e) {
+                // A store that refuses a large object early may break the connection, and its answer is never read.
+                if (content.length <= ALWAYS_READ_BYTES || !isKnownToExist(name)) {
                     throw e;
                 }
                 return false;
@@ -134,11 +139,21 @@ public final class S3Bucket implements Bucket {
         return call("read", () -> exists(name));
     }
 
+    /// The answer to a HEAD has no code, so the 404 of a proxy with no store behind it would pass for a missing object.
     private boolean exists(String name) {
         try {
-            var _ = client.headObject(request -> request.bucket(url.bucket()).key(url.prefix() + name));
+            var _ = client.getObjectAsBytes(request ->
+                    request.bucket(url.bucket()).key(url.prefix() + name).range("bytes=0-0"));
             return true;
         } catch (NoSuchKeyException _) {
+            return false;
+        }
+    }
+
+    private boolean isKnownToExist(String name) {
+        try {
+            return exists(name);
+        } catch (SdkException | UncheckedIOException _) {
             return false;
         }
     }
@@ -198,7 +213,7 @@ public final class S3Bucket implements Bucket {
         while (true) {
             try {
                 return request.get();
-            } catch (SdkException | UncheckedIOException e) {
+            } catch (SdkException | UncheckedIOException | StoreException e) {
                 String failure = "cannot " + verb + " " + this + ": " + explain(e);
                 Duration waited = Duration.ofNanos(System.nanoTime() - startNanos);
                 if (!isWorthRepeating(e) || waited.compareTo(patience) > 0) {
@@ -215,16 +230,24 @@ public final class S3Bucket implements Bucket {
         }
     }
 
-    private static boolean isWorthRepeating(RuntimeException failure) {
-        return failure instanceof S3Exception refusal
-                ? (refusal.statusCode() >= 500 && refusal.statusCode() != 501)
-                        || WORTH_REPEATING.contains(refusal.statusCode())
-                        || SPOILED_ON_THE_WAY.contains(codeOf(refusal))
-                : !Thread.currentThread().isInterrupted();
+    /// A store that has taken a write was set up rightly. Whatever it says after that may pass, as when its credentials
+    /// are being renewed or a proxy answers for it.
+    private boolean isWorthRepeating(RuntimeException failure) {
+        if (Thread.currentThread().isInterrupted()) {
+            return false;
+        }
+        return hasWritten
+                || !(failure instanceof S3Exception refusal)
+                || (refusal.statusCode() >= 500 && refusal.statusCode() != 501)
+                || WORTH_REPEATING.contains(refusal.statusCode())
+                || SPOILED_ON_THE_WAY.contains(codeOf(refusal));
     }
 
     /// Of a refusal it gives only the code, since a store's own words may quote the request's credentials.
     private static String explain(RuntimeException failure) {
+        if (failure instanceof StoreException credentials) {
+            return String.valueOf(credentials.getMessage());
+        }
         if (!(failure instanceof S3Exception refusal)) {
             return "the store does not answer ("
                     + Throwables.getRootCause(failure).getMessage() + ")";

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -20,7 +21,7 @@ class BucketInputTest {
     private static final Map<String, String> KEYS =
             Map.of("AWS_ACCESS_KEY_ID", "id", "AWS_SECRET_ACCESS_KEY", "hidden", "AWS_REGION", "eu-west-1");
 
-    private static final Reporter SILENT = new Reporter() {
+    static final Reporter SILENT = new Reporter() {
         @Override
         public void say(String sentence) {}
 
@@ -109,5 +110,16 @@ class BucketInputTest {
         assertThatThrownBy(() -> BackupKey.read(file))
                 .hasMessageContaining("holds no key")
                 .hasMessageNotContaining("hidden");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\uFEFF%s\r\n", "%s \n", " \n\t%s\n \n"})
+    void aKeyIsTheSameHoweverItsFileWasSaved(String form, @TempDir Path temp) throws IOException {
+        byte[] secret = new byte[32];
+        Path file = Files.writeString(
+                temp.resolve("backup.key"), form.formatted(Base64.getEncoder().encodeToString(secret)));
+        byte[] object = new BackupKey(secret).encrypt("name", List.of(new byte[] {7}));
+
+        assertThat(BackupKey.read(file).decrypt("name", object, "it")).containsExactly(7);
     }
 }
