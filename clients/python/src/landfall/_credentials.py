@@ -83,7 +83,9 @@ def _read_ca(file: File) -> bytes:
             "The CA file (ca_file, or LANDFALL_CA) has a certificate that is cut short or damaged. Copy it again."
         )
     # gRPC would skip a block whose marks share a line.
-    return b"".join(block[0] + b"\n" for block in _BLOCK.finditer(pem))
+    return b"".join(
+        line.strip() + b"\n" for block in _BLOCK.finditer(pem) for line in block[0].splitlines() if line.strip()
+    )
 
 
 def _token_from_environment() -> Token | None:

@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
 /** A TLS library reads PEM by lines, and skips a certificate whose marks do not have lines of their own. */
 final class CaFile {
     private static final Pattern BLOCK =
-            Pattern.compile("-----BEGIN ([A-Z0-9 ]{1,40})-----[A-Za-z0-9+/=\\s]*+-----END \\1-----");
+            Pattern.compile("-----BEGIN ([A-Z0-9 ]{1,40})-----([A-Za-z0-9+/=\\s]*+)-----END \\1-----");
 
     /** What is left of a mark. Other text between blocks is a comment, as OpenSSL writes them. */
     private static final Pattern FRAGMENT = Pattern.compile("-----[BE]|-\\z|(BEGIN|END) [A-Z0-9 ]{0,40}CERTIFICATE");
@@ -27,7 +27,8 @@ final class CaFile {
         }
         return BLOCK.matcher(text)
                 .results()
-                .map(block -> block.group() + "\n")
+                .map(block -> "-----BEGIN %1$s-----\n%2$s\n-----END %1$s-----\n"
+                        .formatted(block.group(1), block.group(2).strip().replaceAll("\\s+", "\n")))
                 .collect(joining())
                 .getBytes(ISO_8859_1);
     }

@@ -24,6 +24,14 @@ class CaFileTest {
                 .isEqualTo(OLD + "\n" + NEW + "\n");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {" \n", "\r", "\t\r\n", "\n  ", " "})
+    void aCertificateIsTheSameHoweverItsLinesEnd(String end) {
+        assertThat(CaFile.blocksOf(OLD.replace("\n", end).getBytes(UTF_8), Path.of("ca.crt")))
+                .asString(UTF_8)
+                .isEqualTo(OLD + "\n");
+    }
+
     @Test
     void aFileThatIsCutAnywhereInACertificateIsRefusedByName(@TempDir Path temp) throws IOException {
         for (int length = 1; length < NEW.length(); length++) {
