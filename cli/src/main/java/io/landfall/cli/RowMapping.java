@@ -71,6 +71,11 @@ record RowMapping(
         for (Column value : VALUES) {
             if (columns.contains(value.name)) {
                 boolean isScanned = row.hasScannedRevision() && !value.name.equals("value");
+                if (isScanned && expires(columns)) {
+                    throw new Row.Bad("its key expires, and a copy would either stay for ever or give back a second"
+                            + " time what it has taken. To load only the values, name their column with --text or"
+                            + " --int, or remove the expiries from the file");
+                }
                 Set<String> beside = isScanned ? BESIDE_VALUE : Set.of("key");
                 return columns.stream().allMatch(name -> name.equals(value.name) || beside.contains(name))
                         ? value
@@ -78,6 +83,11 @@ record RowMapping(
             }
         }
         return null;
+    }
+
+    /// As `scan --json` and `export --json` print that.
+    private static boolean expires(Set<String> columns) {
+        return columns.contains("expiry") || (columns.contains("ttl") && columns.contains("transaction"));
     }
 
     private static long integer(String column, String cell) {

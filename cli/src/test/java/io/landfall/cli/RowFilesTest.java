@@ -190,6 +190,15 @@ class RowFilesTest {
     }
 
     @Test
+    void aScannedKeyThatExpiresIsRefusedUnlessItsValueIsNamed() throws IOException {
+        String key = "{\"key\":\"k\",\"revision\":\"3\",\"int\":\"7\",\"transaction\":\"t\",";
+        for (String row : List.of(key + "\"expiry\":{\"ttl\":\"60s\"}}", key + "\"ttl\":\"60s\",\"onExpiry\":[]}")) {
+            assertThat(dryRun(row).getFirst()).contains("line 1: its key expires");
+            assertThat(dryRun(row, "--int", "int")).containsExactly("{\"key\":\"c/k\",\"int\":\"7\"}");
+        }
+    }
+
+    @Test
     void numbersKeepTheirSpelling() throws IOException {
         String row = "{\"key\":1e3,\"rate\":0.00000012,\"all\":[-0,-0.0,{\"n\":1E2},true,null]}";
         assertThat(dryRun(row, "--text", "rate")).containsExactly("{\"key\":\"c/1e3\",\"text\":\"0.00000012\"}");
