@@ -28,6 +28,11 @@ sealed interface DraftAction {
         out.end(rest);
     }
 
+    /** What a node needs to know of it, once another has replaced it. */
+    default Action.Builder asReplaced() {
+        return Action.newBuilder().setPut(Put.getDefaultInstance());
+    }
+
     /** What the key would then hold. */
     Entry applyTo(Entry.Builder entry);
 
@@ -117,6 +122,12 @@ sealed interface DraftAction {
         }
 
         @Override
+        public Action.Builder asReplaced() {
+            return Action.newBuilder()
+                    .setPut(Put.newBuilder().addAllOnExpiry(expiry.undated().getOnExpiryList()));
+        }
+
+        @Override
         public int valueBytes() {
             return put.valueBytes();
         }
@@ -134,37 +145,26 @@ sealed interface DraftAction {
         public Entry applyTo(Entry.Builder entry) {
             return Entry.newBuilder().setKey(entry.getKey()).build();
         }
+
+        @Override
+        public Action.Builder asReplaced() {
+            return Action.newBuilder().setDelete(Delete.getDefaultInstance());
+        }
     }
 
-    /** A bound that is not given is the extreme of {@code long}. */
+    /** Its delta includes those of the key's earlier adds. A bound that is not given is the extreme of {@code long}. */
     record AddInt(long delta, long min, long max) implements DraftAction {
         boolean isBounded() {
             return min != Long.MIN_VALUE || max != Long.MAX_VALUE;
         }
 
-        /** This add's bounds move by the next one's delta, since they are about the sum before that. */
-        AddInt then(AddInt next) {
-            long least = min == Long.MIN_VALUE ? min : moved(min, next.delta, next.delta < 0);
-            long most = max == Long.MAX_VALUE ? max : moved(max, next.delta, next.delta > 0);
-            var both =
-                    new AddInt(Math.addExact(delta, next.delta), Math.max(least, next.min), Math.min(most, next.max));
-            if (both.min > both.max) {
-                throw new IllegalStateException("No value keeps both adds to this key within their bounds.");
+        @Override
+        public Action.Builder asReplaced() {
+            Add.Builder add = Add.newBuilder().setDelta(delta);
+            if (min != Long.MIN_VALUE) {
+                add.setMin(min);
             }
-            return both;
-        }
-
-        /** A bound that moves outward past 64 bits bounds nothing. */
-        private static long moved(long bound, long delta, boolean outward) {
-            long sum = bound + delta;
-            if (outward && (delta < 0 ? sum > bound : sum < bound)) {
-                return delta < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
-            }
-            return Math.addExact(bound, delta);
-        }
-
-        boolean allows(long sum) {
-            return min <= sum && sum <= max;
+            return Action.newBuilder().setAdd(max == Long.MAX_VALUE ? add : add.setMax(max));
         }
 
         @Override

@@ -91,6 +91,10 @@ public final class LandfallException extends RuntimeException {
         return code == Status.Code.INVALID_ARGUMENT && !failure.getEndsCall();
     }
 
+    boolean isConflictOfWrites() {
+        return failure.getConflictingWrites();
+    }
+
     /** What a future really failed with. */
     static Throwable unwrap(Throwable error) {
         return error instanceof CompletionException && error.getCause() != null ? error.getCause() : error;

@@ -44,20 +44,21 @@ class DraftTest {
     }
 
     @Test
-    void addsToOneKeyBecomeOneThatIsValidOnlyIfEachWouldBeInItsTurn() {
+    void theBoundsOfEachAddToOneKeyGoToTheNode() {
         Draft draft = new Draft()
                 .add("c", "k", -5, 0)
                 .add("c", "k", 3, Long.MIN_VALUE, 10)
-                .add("c", "k", 1);
-        assertThat(draft.build("b").getParts(0).getActionsList())
+                .add("c", "k", 2)
+                .add("c", "k", -1);
+        Part part = draft.build("b").getParts(0);
+        assertThat(part.getActionsList())
                 .map(Action::getAdd)
-                .containsExactly(Add.newBuilder()
-                        .setKey("k")
-                        .setDelta(-1)
-                        .setMin(4)
-                        .setMax(11)
-                        .build());
-        assertThatThrownBy(() -> draft.add("c", "k", 0, 12)).hasMessageContaining("both adds");
+                .containsExactly(Add.newBuilder().setKey("k").setDelta(-1).build());
+        assertThat(part.getReplaced(0).getActionsList())
+                .map(Action::getAdd)
+                .containsExactly(
+                        Add.newBuilder().setDelta(-5).setMin(0).build(),
+                        Add.newBuilder().setDelta(-2).setMax(10).build());
         assertThatThrownBy(() -> draft.add("c", "k", Long.MIN_VALUE)).isInstanceOf(ArithmeticException.class);
         assertThatThrownBy(() -> draft.put("c", "p", 1).add("c", "p", 1)).hasMessageContaining("already writes");
         assertThat(draft.build("b").getParts(0).getActions(0).getAdd().getDelta())
@@ -75,6 +76,7 @@ class DraftTest {
         part.setRevision(number).addChecksBuilder().setKey(text).setRevision(number);
         draft.put(collection, "text", new byte[300]).put(collection, "text", text);
         part.addActionsBuilder().getPutBuilder().setKey("text").setText(text);
+        part.addReplacedBuilder().setKey("text").addActionsBuilder().getPutBuilder();
         draft.put(collection, "bytes", bytes);
         part.addActionsBuilder().getPutBuilder().setKey("bytes").setBytes(ByteString.copyFrom(bytes));
         draft.put(collection, "int", number).delete(collection, text);

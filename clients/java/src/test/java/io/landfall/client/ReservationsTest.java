@@ -85,12 +85,14 @@ class ReservationsTest {
             assertThatThrownBy(() -> tx.cancelExpiry("c", Range.prefix("y"))).hasMessageContaining("Only a write");
 
             var part = tx.build("b").getParts(0);
+            assertThat(part.getReplacedList())
+                    .filteredOn(replaced -> replaced.getActions(0).getDelete().getCancelExpiry())
+                    .map(replaced -> replaced.getKey())
+                    .containsExactly("h0", "h1");
             assertThat(part.getActionsList())
                     .filteredOn(action -> action.toString().contains("cancel_expiry"))
-                    .map(action -> action.getPut().getKey()
-                            + action.getDelete().getKey()
-                            + action.getAdd().getKey())
-                    .containsExactlyInAnyOrder("h0", "h1", "sum");
+                    .map(action -> action.getAdd().getKey())
+                    .containsExactly("sum");
             assertThat(part.getDeleteRangesList())
                     .map(range -> range.getCancelExpiry())
                     .containsExactly(false, true);
@@ -122,21 +124,17 @@ class ReservationsTest {
     }
 
     @Test
-    void aLaterWriteReplacesAnAddOnlyIfItsBoundsAreKnownToHold() {
+    void theNodeIsToldWhatWasReadUnderAnAddThatALaterWriteReplaces() {
         landfall.transact("b", tx -> {
-            tx.reserve("c", "hold", "low", 5, TTL).add("c", "high", 5, 0, 4).add("c", "unread", 5, 0, 5);
-            tx.add("c", "within", 5, 5, 5).add("c", "free", 5);
-            List.of("low", "high", "within").forEach(key -> tx.read("c", key));
-            Transaction before = tx.build("b");
-            for (String key : List.of("low", "high", "unread")) {
-                assertThatThrownBy(() -> tx.put("c", key, 1)).hasMessageContaining("bounds");
-                assertThatThrownBy(() -> tx.delete("c", key)).hasMessageContaining("bounds");
-            }
-            assertThat(tx.build("b")).isEqualTo(before);
-            for (String key : List.of("within", "free")) {
-                tx.put("c", key, 1);
-                assertThat(tx.readInt("c", key)).isEqualTo(1);
-            }
+            tx.add("c", "unread", 5, 0, 5).add("c", "read", 5, 0, 5).add("c", "h0", 5, 0, 5);
+            tx.read("c", "read");
+            assertThatThrownBy(() -> tx.read("c", "h0")).hasMessageContaining("integer");
+            List.of("unread", "read", "h0").forEach(key -> tx.put("c", key, 1));
+
+            assertThat(tx.readInt("c", "read")).isEqualTo(1);
+            assertThat(tx.build("b").getParts(0).getReplacedList())
+                    .map(each -> each.getActions(0).getAdd().getMax() + " " + each.hasRead())
+                    .containsExactly("5 false", "5 true", "5 false");
         });
     }
 

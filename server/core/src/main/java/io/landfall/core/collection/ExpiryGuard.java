@@ -64,7 +64,7 @@ final class ExpiryGuard {
             return false;
         }
         Set<AddDigest> owed = owed(adds, context);
-        return !owed.isEmpty() && !owed.equals(owed(addsOf(write), context));
+        return !owed.isEmpty() && (!owed.equals(owed(addsOf(write), context)) || write.part.putsAnew(write.lock.key));
     }
 
     /// An add to a dropped collection will not be made, and no read shows it.

@@ -11,10 +11,20 @@ public final class ApiException extends RuntimeException {
             "no majority answered in time; send the same request again, and check `landfall status`";
 
     private final Status.Code code;
+    private final boolean conflictingWrites;
 
     public ApiException(Status.Code code, String message) {
+        this(code, message, false);
+    }
+
+    private ApiException(Status.Code code, String message, boolean conflictingWrites) {
         super(message, null, false, false);
         this.code = code;
+        this.conflictingWrites = conflictingWrites;
+    }
+
+    public static ApiException conflictingWrites(String message) {
+        return new ApiException(Status.Code.INVALID_ARGUMENT, message, true);
     }
 
     public static ApiException invalid(String message) {
@@ -34,6 +44,7 @@ public final class ApiException extends RuntimeException {
                 .setCode(code.value())
                 .setMessage(String.valueOf(getMessage()))
                 .setRetryAfterMillis(code == Status.Code.RESOURCE_EXHAUSTED ? RETRY_AFTER_MILLIS : 0)
+                .setConflictingWrites(conflictingWrites)
                 .build();
     }
 }
