@@ -7,10 +7,12 @@ import io.landfall.api.GroupStatus;
 import io.landfall.api.NodeStatus;
 import io.landfall.api.PreferLeadersRequest;
 import io.landfall.local.Health;
+import io.landfall.server.api.Readiness;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,15 +59,7 @@ class FailuresToleratedTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aNodeThatLacksMostOfTheLogIsNotCounted(boolean inTheConsole) {
-        host(4).machine.crash();
-        scene.pass(5);
-        String large = part("a", "actions { put { key: 'k' text: '" + "x".repeat(500_000) + "' } }");
-        for (int writes = 0; writes < 100; writes++) {
-            scene.commit(large);
-        }
-        scene.pass(1);
-        List.of(0, 1, 2, 3).forEach(node -> scene.world.wires().delay(4, node, Duration.ofMillis(100)));
-        host(4).start();
+        returnFarBehind(List.of(4), 100);
         assertThat(scene.world.runUntilSeen(
                         () -> (inTheConsole ? toleratedInTheConsole() : health().failuresTolerated()) == 2,
                         Simulation.PATIENCE))
@@ -76,6 +70,48 @@ class FailuresToleratedTest {
         long committed = appliedIndex(0);
 
         assertThat(applied).isGreaterThan(committed * 9 / 10);
+    }
+
+    @Test
+    void theMetricAndReadinessCountBothOfTwoNodesThatLag() {
+        returnFarBehind(List.of(3, 4), 300);
+        long committed = appliedIndex(0);
+        int looks = 0;
+
+        for (scene.pass(2); Math.max(appliedIndex(3), appliedIndex(4)) < committed * 3 / 4; scene.pass(0.05)) {
+            looks += host(3).status().getState() == NodeStatus.State.SERVING ? 1 : 0;
+            assertThat(leastThatANodeTolerates()).isZero();
+            assertThat(List.of(3, 4))
+                    .noneMatch(node -> Readiness.servesMost(host(node).status()));
+        }
+
+        assertThat(looks).as("the scene").isGreaterThan(5);
+        assertThat(scene.world.runUntilSeen(() -> leastThatANodeTolerates() == 2, Simulation.PATIENCE))
+                .isTrue();
+        assertThat(appliedIndex(4)).isGreaterThan(committed * 9 / 10);
+    }
+
+    private int leastThatANodeTolerates() {
+        return scene.cluster.running().stream()
+                .mapToInt(host -> host.status().getFailuresTolerated())
+                .min()
+                .orElseThrow();
+    }
+
+    private void returnFarBehind(List<Integer> nodes, int delayMillis) {
+        nodes.forEach(node -> host(node).machine.crash());
+        scene.pass(5);
+        String large = part("a", "actions { put { key: 'k' text: '" + "x".repeat(500_000) + "' } }");
+        for (int writes = 0; writes < 100; writes++) {
+            scene.commit(large);
+        }
+        scene.pass(1);
+        for (int away : nodes) {
+            IntStream.range(0, 5)
+                    .filter(node -> !nodes.contains(node))
+                    .forEach(node -> scene.world.wires().delay(away, node, Duration.ofMillis(delayMillis)));
+            host(away).start();
+        }
     }
 
     private long appliedIndex(int node) {

@@ -8,7 +8,6 @@ import com.linecorp.armeria.server.ServiceConfig;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.protobuf.services.HealthStatusManager;
 import io.landfall.api.LandfallGrpc;
-import io.landfall.api.NodeStatus;
 import io.landfall.security.KeyFolder;
 import io.landfall.server.auth.Authenticator;
 import io.landfall.server.budget.MemoryBudget;
@@ -84,8 +83,7 @@ public final class ApiServer implements AutoCloseable {
     }
 
     private static void refreshHealth(HealthStatusManager health, Backend backend) {
-        var _ = backend.status(false)
-                .thenAccept(status -> setHealth(health, status.getState() == NodeStatus.State.SERVING));
+        var _ = backend.status(false).thenAccept(status -> setHealth(health, Readiness.servesAll(status)));
     }
 
     private static void setHealth(HealthStatusManager health, boolean serving) {

@@ -44,22 +44,13 @@ final class Monitoring {
         return HttpResponse.of(backend.status(false)
                 .thenApplyAsync(
                         status -> {
-                            boolean isReady = status.getState() == NodeStatus.State.SERVING
-                                    || (mostWillDo && waitsForAFew(status));
+                            boolean isReady = mostWillDo ? Readiness.servesMost(status) : Readiness.servesAll(status);
                             return HttpResponse.of(
                                     isReady ? HttpStatus.OK : HttpStatus.SERVICE_UNAVAILABLE,
                                     MediaType.PLAIN_TEXT_UTF_8,
-                                    status.getState() + "\n");
+                                    Readiness.describe(status) + "\n");
                         },
                         context.eventLoop()));
-    }
-
-    /// A group without a leader has none at any node, so sending clients elsewhere only cuts them off from the rest.
-    /// A node that is cut off lacks the leaders of all its groups, and one that may be superseded lacks none.
-    private static boolean waitsForAFew(NodeStatus status) {
-        return status.getState() == NodeStatus.State.WAITING
-                && status.getGroupsWithoutLeader() > 0
-                && 2 * status.getGroupsWithoutLeader() < status.getGroupsHeld();
     }
 
     private HttpResponse metrics(ServiceRequestContext context) {
