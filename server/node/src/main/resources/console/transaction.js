@@ -122,7 +122,9 @@ function verdict({id, outcome, reason, parts = [], message, time, declined}, fat
     COMMITTED: 'Every part landed.',
     LOST: reason === 'UNDONE' ? 'It had landed, and a restore undid it. Its effects outside Landfall may remain.'
       : 'Nothing of this attempt landed, and nothing ever will.',
-    PARTIAL: `${landed} of its ${plural(parts.length, 'part')} landed, and the rest never will. Its commit did not `
+    PARTIAL: parts.some(part => part.state === 'UNKNOWN')
+      ? `${landed} of its ${plural(parts.length, 'part')} landed for certain. A collection was given up before it said how its part ended.`
+      : `${landed} of its ${plural(parts.length, 'part')} landed, and the rest never will. Its commit did not `
       + 'reach a collection within the hold, and a rival took the keys meanwhile. Nothing is rolled back.',
     PENDING: 'It has no outcome yet. This page follows it.',
   }[outcome];
@@ -151,7 +153,8 @@ function attempts({attempts = [], unlisted = 0} = {}) {
 const timeOf = time => new Date(time).toISOString().replace('T', ' ').replace('Z', ' UTC');
 
 function partCard({outcome, reason, parts, withoutRevisions}, {part, writes, entry}) {
-  const [tone, state] = STATES[part.state];
+  const givenUp = outcome === 'PARTIAL' && part.state === 'UNKNOWN';
+  const [tone, state] = givenUp ? ['partial', 'Unknown'] : STATES[part.state];
   const missing = part.state === 'NOT_LANDED';
   const named = part.key && h('code', idText(part.key));
   const key = part.inRange ? ['The range from ', named || 'the first key'] : named || 'The collection';
@@ -163,6 +166,7 @@ function partCard({outcome, reason, parts, withoutRevisions}, {part, writes, ent
     h('p.state', state, part.revision && ` at revision ${part.revision}`),
     part.state === 'LANDED' && !part.revision && h('p', withoutRevisions
       ? 'It is atomic, and has yet to get its revisions. Reads of its keys wait for that.' : REASONS.NO_ACTIONS()),
+    givenUp && h('p', 'This collection was given up. The part may have landed there, or have failed its checks. An export shows what is left.'),
     part.state === 'STAGED' && h('p', 'Its keys are reserved, and reads do not see it.'),
     missing && h('p', REASONS[part.reason]?.(key) ?? h('span.quiet', reason === 'UNDONE' ? 'The restored data do not have it.' : unexplained)),
     entry && h('p', 'That key is now ', h('code', valueOf(entry) ?? 'absent'), expiryOf(entry.expiry),
@@ -217,7 +221,7 @@ function troubleWith({note, failure}, closure) {
     && h('p.bad', 'Your note was not recorded, since this partial was closed first: ', prose(quoted(note)), '.');
 }
 
-function closing({outcome, closure: lookedUp, repairName}, repair, sent) {
+function closing({outcome, parts, closure: lookedUp, repairName}, repair, sent) {
   if (outcome !== 'PARTIAL') return null;
   const closure = lookedUp ?? sent?.closure;
   const refusal = sent && troubleWith(sent, closure);
@@ -228,8 +232,10 @@ function closing({outcome, closure: lookedUp, repairName}, repair, sent) {
   }
   return h('section', {id: 'closing'},
     h('h2', 'What to do'),
-    h('p', 'Do not retry it. ', repairAdvice(repairName, repair)),
-    h('p', 'Or, if it has been dealt with some other way, acknowledge it. That is final, and shuts out any repair.'),
+    parts.some(part => part.state === 'UNKNOWN')
+      ? h('p', 'Do not retry it. It takes no repair, since nobody knows what is missing. Put it right by hand, and then acknowledge it.')
+      : [h('p', 'Do not retry it. ', repairAdvice(repairName, repair)),
+        h('p', 'Or, if it has been dealt with some other way, acknowledge it. That is final, and shuts out any repair.')],
     h('form.bar',
       h('input', {name: 'note', required: '', pattern: '.*\\S.*', maxlength: 256, 'aria-label': 'Note', placeholder: 'Who dealt with it, and how'}),
       h('button', 'Acknowledge')),

@@ -1,5 +1,6 @@
 package io.landfall.cli;
 
+import static java.util.function.Predicate.not;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.landfall.api.Convoys;
 import io.landfall.api.NodeInfo;
@@ -16,10 +17,20 @@ record ConvoyAdvice(Health health) {
     String text() {
         String text = "";
         if (!stopped().isEmpty() && !awaited().isEmpty()) {
-            text += ("\nThese groups serve nothing, since they cannot tell whether their last writes count: %s."
-                            + "\nTheir convoy is waiting for %s. Bring its members back. If it is dead for good, see:"
-                            + " landfall give-up --help")
-                    .formatted(StatusReport.some(stopped()), StatusReport.some(awaited()));
+            text += "\nThese groups serve nothing, since they cannot tell whether their last writes count: %s."
+                    .formatted(StatusReport.some(stopped()));
+            List<String> alive = awaited().stream().filter(this::isAlive).toList();
+            List<String> silent = awaited().stream().filter(not(this::isAlive)).toList();
+            if (!alive.isEmpty()) {
+                text += ("\nTheir convoy is waiting for %s to catch up. Enough of its members run, so all go on by"
+                                + " themselves.")
+                        .formatted(StatusReport.some(alive));
+            }
+            if (!silent.isEmpty()) {
+                text += ("\nTheir convoy is waiting for %s. Bring its members back. If it is dead for good, see:"
+                                + " landfall give-up --help")
+                        .formatted(StatusReport.some(silent));
+            }
         } else if (!awaited().isEmpty()) {
             text += ("\nA past convoy is waiting for %s. Meanwhile its other groups serve, but move late, and are not"
                             + " removed after a drop.")
@@ -50,6 +61,11 @@ record ConvoyAdvice(Health health) {
         return all().flatMap(convoys -> convoys.getGivenUpList().stream())
                 .distinct()
                 .toList();
+    }
+
+    /// Whether it can serve again with the members that run now.
+    boolean isAlive(String group) {
+        return health.groups().stream().anyMatch(each -> each.name().equals(group) && (each.led() || each.spare() >= 0));
     }
 
     Optional<NodeInfo> nodeThatWaitsFor(String group) {

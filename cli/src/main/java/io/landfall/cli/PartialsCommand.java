@@ -85,6 +85,9 @@ final class PartialsCommand implements Runnable {
     }
 
     private static String describe(PartOutcome part) {
+        if (part.getState() == PartOutcome.State.UNKNOWN) {
+            return part.getCollection() + " (unknown: it may have landed)";
+        }
         return part.getCollection() + (Words.why(part).isEmpty() ? "" : " (" + Words.why(part) + ")");
     }
 }

@@ -187,10 +187,18 @@ public sealed interface Outcome {
         }
 
         /**
+         * The parts in collections that were given up, which may or may not have landed. If there is one, the partial
+         * takes no repair, and a person must acknowledge it.
+         */
+        public List<PartOutcome> unknown() {
+            return inState(PartOutcome.State.UNKNOWN);
+        }
+
+        /**
          * Whether {@link Draft#redo} takes every missing part: each only adds, and none was turned away by a check.
          */
         public boolean canBeRedone() {
-            return notLanded().stream().allMatch(part -> Draft.obstacleToRedo(part) == null);
+            return parts().stream().allMatch(part -> Draft.obstacleToRedo(part) == null);
         }
 
         @Override

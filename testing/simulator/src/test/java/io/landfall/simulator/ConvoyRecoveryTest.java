@@ -242,6 +242,20 @@ class ConvoyRecoveryTest {
     }
 
     @Test
+    void aGroupThatHasALeaderIsNotGivenUp() {
+        scene.setFaults("stalls { step: GROUP_WRITE collection: '" + b + "' }");
+        start("split", addTo(a, b));
+        loseTheLeader();
+        scene.pass(10);
+        assertThat(waits()).flatMap(Convoys.Wait::getWaitingForList).containsOnly(b);
+
+        assertThat(giveUp(b)).isCompletedExceptionally();
+        scene.setFaults("");
+        scene.pass(10);
+        scene.commit(addTo(a, b));
+    }
+
+    @Test
     void givingItUpLandsNoBlockThatLacksTheShareOfAnother() {
         int groupOfC = groupOf(c);
         others().forEach(other -> scene.world.wires().mute(groupOfC, leader.site(), other.site()));

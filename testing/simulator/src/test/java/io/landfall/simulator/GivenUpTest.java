@@ -1,5 +1,10 @@
 package io.landfall.simulator;
 
+import io.landfall.api.FinalizeUpgradeRequest;
+import io.landfall.core.wire.ClusterVersion;
+import java.time.Duration;
+import static java.util.stream.Collectors.joining;
+import java.util.stream.Stream;
 import static io.landfall.simulator.BackupSimulationTest.SILENT;
 import static io.landfall.simulator.Scene.part;
 import static io.landfall.simulator.Scene.put;
@@ -69,7 +74,7 @@ class GivenUpTest {
     }
 
     @Test
-    void openTransactionsEndAndNoConfirmedOneIsTakenBack() {
+    void openTransactionsEndWithAnUnknownPartAndNoConfirmedWriteIsTakenBack() throws IOException {
         scene.access().create("locked");
         awaitANewConvoy();
         scene.setFaults("stalls { step: COMMIT collection: 'dead' } stalls { step: COMMIT collection: 'locked' }");
@@ -78,7 +83,7 @@ class GivenUpTest {
                 scene.call("submit { id: 'confirmed' atomic: true " + addTo("locked") + addTo("dead") + " }");
         assertThat(confirmed.getOutcome().getOutcome()).isEqualTo(Outcome.Kind.COMMITTED);
         scene.pass(0.01);
-        silence(dead);
+        scene.silence(dead);
         Supplier<Answer> _ =
                 scene.start("submit { id: 'unchecked' " + part("alive", put("k", 1, "")) + addTo("dead") + " }");
         scene.pass(0.5);
@@ -92,11 +97,104 @@ class GivenUpTest {
         giveUp("dead");
         scene.pass(10);
 
-        assertThat(List.of(lookUp("half"), lookUp("confirmed"), lookUp("unchecked")))
-                .containsExactly(Outcome.Kind.COMMITTED, Outcome.Kind.COMMITTED, Outcome.Kind.LOST);
+        assertThat(Stream.of("half", "confirmed", "unchecked").map(this::lookUp))
+                .containsExactly(
+                        "PARTIAL alive=LANDED dead=UNKNOWN",
+                        "PARTIAL locked=LANDED dead=UNKNOWN",
+                        "PARTIAL alive=NOT_LANDED dead=UNKNOWN");
+        assertThat(openPartials()).containsExactlyInAnyOrder("half", "confirmed", "unchecked");
         assertThat(scene.keys("alive")).containsExactly("n=2");
         assertThat(scene.keys("locked")).containsExactly("n=1");
         assertThat(scene.call("cut { collections: 'alive' }").hasCut()).isTrue();
+        assertThat(restored(backUp(true))).containsExactly("alive=2", "locked=1");
+    }
+
+    @Test
+    void whatOnlyItHadShownIsNotLostAndTakesNeitherARetryNorARepair() {
+        scene.call("resolve { id: 'paid' }");
+        awaitANewConvoy();
+        scene.setFaults("stalls { step: COMMIT collection: 'alive' }");
+        Supplier<Answer> _ = scene.start("submit { id: 'paid~2' " + addTo("alive") + addTo("dead") + " }");
+        scene.pass(0.05);
+        assertThat(scene.keys("dead")).containsExactly("n=2");
+        scene.silence(dead);
+        scene.cluster.running().forEach(host -> host.machine.crash());
+        scene.cluster.members().forEach(Host::start);
+        scene.pass(30);
+        giveUp("dead");
+
+        assertThat(lookUp("paid~2")).startsWith("PARTIAL").endsWith("dead=UNKNOWN");
+        Outcome retry = scene.call("submit { id: 'paid~3' " + addTo("alive") + " }").getOutcome();
+        assertThat(retry.getReason()).isEqualTo(Reason.OTHER_ATTEMPT);
+        assertThat(retry.getRetryable()).isFalse();
+        assertThat(scene.call("submit { id: 'paid~repair' " + addTo("alive") + " }")
+                        .getFailure()
+                        .getMessage())
+                .contains("takes no repair");
+        assertThat(scene.call("acknowledge { id: 'paid~2' }").getOutcome().hasClosure())
+                .isTrue();
+        assertThat(openPartials()).isEmpty();
+    }
+
+    @Test
+    void aJointWhoseBlockWasStillHeldIsPartialOnceInEveryListAndInARestore() throws IOException {
+        String id = "01900000-0000-7000-8000-000000000000~2";
+        String cursor = scene.call("cut { follow: true }").getCut().getCursor();
+        backUp(false);
+        scene.pass(5);
+        scene.silence(dead);
+        Supplier<Answer> _ = scene.start("submit { id: '" + id + "' " + addTo("alive") + addTo("dead") + " }");
+        scene.pass(0.05);
+        scene.cluster.running().forEach(host -> host.machine.crash());
+        scene.cluster.members().forEach(Host::start);
+        scene.pass(30);
+        giveUp("dead");
+        scene.pass(5);
+
+        assertThat(scene.count("taken_over")).isZero();
+        assertThat(lookUp(id)).isEqualTo("PARTIAL alive=LANDED dead=UNKNOWN");
+        assertThat(lookUp("t0")).isEqualTo("COMMITTED alive=LANDED dead=LANDED");
+        assertThat(openPartials()).containsExactly(id);
+        assertThat(changesAfter(cursor, "collections: 'alive'")).hasSize(1);
+        backUp(false);
+        try (BackupScene fresh = new BackupScene(1)) {
+            fresh.restore(folder, new Target.Latest());
+            assertThat(fresh.counter("alive")).isEqualTo(2);
+            assertThat(fresh.call("partials {}").getPartials().getPartialsList())
+                    .map(GivenUpTest::describe)
+                    .containsExactly("PARTIAL alive=LANDED dead=UNKNOWN");
+        }
+    }
+
+    @Test
+    void anEarlierClusterVersionMustBeFinalizedFirst() {
+        try (Scene early = new Scene(cluster -> cluster.formAt(ClusterVersion.UNKNOWN_PARTS - 1), "dead")) {
+            int group = early.call("create_collection { name: 'dead' }").getCollection().getId();
+            early.pass(30);
+            early.silence(group);
+            early.pass(10);
+
+            assertThat(early.giveUp("dead"))
+                    .failsWithin(Duration.ZERO)
+                    .withThrowableThat()
+                    .withMessageContaining("landfall upgrade finalize");
+            var _ = early.cluster.host(0).nodeService().finalizeUpgrade(FinalizeUpgradeRequest.getDefaultInstance());
+            early.pass(10);
+            assertThat(early.giveUp("dead")).isCompleted();
+        }
+    }
+
+    @Test
+    void anOrderForItsNamesakeIsNotTakenForARepeat() {
+        giveUpTheCollection();
+        scene.call("drop_collection { name: 'dead' }");
+        scene.pass(20);
+        scene.access().create("dead");
+        scene.pass(10);
+
+        CompletableFuture<Void> done = scene.cluster.host(0).nodeService().giveUp("dead");
+        scene.pass(5);
+        assertThat(done).isCompletedExceptionally();
     }
 
     @Test
@@ -216,7 +314,7 @@ class GivenUpTest {
     void withoutAShardAllThatNeedsACutIsRefusedAtOnce() throws IOException {
         backUp(false);
         String cursor = scene.call("cut { follow: true }").getCut().getCursor();
-        silence(SECOND_SHARD);
+        scene.silence(SECOND_SHARD);
         scene.pass(10);
         giveUp("ledger/1");
 
@@ -259,10 +357,20 @@ class GivenUpTest {
         return changes;
     }
 
-    private Outcome.Kind lookUp(String id) {
-        return scene.call("deadline_millis: 2000 lookup { id: '" + id + "' }")
-                .getOutcome()
-                .getOutcome();
+    private String lookUp(String id) {
+        return describe(scene.call("deadline_millis: 2000 lookup { id: '" + id + "' }").getOutcome());
+    }
+
+    private static String describe(Outcome outcome) {
+        return outcome.getPartsList().stream()
+                .map(part -> " " + part.getCollection() + "=" + part.getState())
+                .collect(joining("", outcome.getOutcome().name(), ""));
+    }
+
+    private List<String> openPartials() {
+        return scene.call("partials {}").getPartials().getPartialsList().stream()
+                .map(Outcome::getId)
+                .toList();
     }
 
     /// Returns the last answer.
@@ -293,26 +401,13 @@ class GivenUpTest {
     }
 
     private void giveUpTheCollection() {
-        silence(dead);
+        scene.silence(dead);
         scene.pass(10);
         giveUp("dead");
     }
 
-    private void silence(int group) {
-        for (Host from : scene.cluster.members()) {
-            scene.cluster.members().forEach(to -> scene.world.wires().mute(group, from.site(), to.site()));
-        }
-    }
-
     private void giveUp(String group) {
-        CompletableFuture<Void> done = scene.cluster.running().stream()
-                .filter(host -> host.status().getConvoys().getWaitsCount() > 0)
-                .findFirst()
-                .orElseThrow()
-                .nodeService()
-                .giveUp(group);
-        scene.pass(5);
-        assertThat(done).isCompleted();
+        assertThat(scene.giveUp(group)).isCompleted();
     }
 
     private static String addTo(String collection) {

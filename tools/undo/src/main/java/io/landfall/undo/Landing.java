@@ -30,6 +30,9 @@ record Landing(List<Outcome> outcomes, Map<Key, Written> writes) {
             outcomes.add(landedAttempt(
                     cluster, Names.of(outcomes.getLast().getClosure().getRepair())));
         }
+        if (outcomes.getLast().getPartsList().stream().anyMatch(part -> part.getState() == PartOutcome.State.UNKNOWN)) {
+            throw new Refusal("nobody knows what it wrote in a collection that was given up");
+        }
         if (outcomes.getLast().getOutcome() == Outcome.Kind.PARTIAL
                 && !outcomes.getLast().hasClosure()) {
             throw new Refusal(outcomes.getLast().getId() + " is an open partial. Repair or acknowledge it first");

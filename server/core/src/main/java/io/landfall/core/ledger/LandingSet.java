@@ -38,7 +38,12 @@ final class LandingSet {
 
     private static @Nullable Place placeOf(TransactionOutcome landed) {
         for (TransactionOutcome.Share part : landed.parts()) {
-            if (part.partState() instanceof PartState.Committed(long revision) && revision > 0) {
+            long revision = switch (part.partState()) {
+                case PartState.Committed committed -> committed.revision();
+                case PartState.Unknown unknown -> unknown.recordedRevision();
+                default -> 0;
+            };
+            if (revision > 0) {
                 return new Place(new Block(part.collection(), revision / REVISIONS_IN_A_BLOCK), (int)
                         (revision % REVISIONS_IN_A_BLOCK));
             }

@@ -32,6 +32,17 @@ public sealed interface PartState {
     /// @param body kept for a partial outcome to give back; empty if the transaction is known to be lost
     record Dropped(Reason reason, Bytes key, byte[] body) implements PartState {}
 
+    /// Its collection was given up before it said how the part ended. This is never an answer.
+    ///
+    /// @param recordedRevision if the ledger had recorded it as a joint's commit, the revision that it had there
+    record Unknown(long recordedRevision) implements PartState {
+        public static final Unknown UNRECORDED = new Unknown(-1);
+
+        public boolean wasRecorded() {
+            return recordedRevision >= 0;
+        }
+    }
+
     static PartState absent() {
         return Absent.ONE;
     }
@@ -45,7 +56,7 @@ public sealed interface PartState {
     }
 
     default boolean isFinal() {
-        return this instanceof Committed || this instanceof Refused || this instanceof Dropped;
+        return this instanceof Committed || this instanceof Refused || this instanceof Dropped || this instanceof Unknown;
     }
 
     /// The size of the actions that a dropped part keeps, and otherwise 0.
@@ -63,6 +74,7 @@ public sealed interface PartState {
                 out.number(4).choice(reason).bytes(key);
             case Dropped(Reason reason, Bytes key, byte[] body) ->
                 out.number(5).choice(reason).bytes(key).array(body);
+            case Unknown(long recordedRevision) -> out.number(6).signed(recordedRevision);
         }
     }
 
@@ -74,6 +86,7 @@ public sealed interface PartState {
             case 3 -> new Committed(in.number());
             case 4 -> new Refused(in.choice(Reason.ALL), in.bytes());
             case 5 -> new Dropped(in.choice(Reason.ALL), in.bytes(), in.array());
+            case 6 -> new Unknown(in.signed());
             default -> throw new Decoder.Malformed("unknown standing");
         };
     }

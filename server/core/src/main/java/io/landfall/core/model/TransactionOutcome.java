@@ -67,6 +67,7 @@ public record TransactionOutcome(Kind kind, Reason reason, int otherAttempt, Lis
     }
 
     /// The outcome once every part is final. Parts without actions leave no effects, so they cannot make a partial.
+    /// One that is unknown may have landed, and been read.
     public static TransactionOutcome of(List<Share> parts) {
         boolean allCommitted = true;
         boolean anyEffects = false;
@@ -75,6 +76,7 @@ public record TransactionOutcome(Kind kind, Reason reason, int otherAttempt, Lis
                 anyEffects |= revision > 0;
             } else {
                 allCommitted = false;
+                anyEffects |= part.partState instanceof PartState.Unknown;
             }
         }
         if (allCommitted || anyEffects) {
@@ -121,6 +123,10 @@ public record TransactionOutcome(Kind kind, Reason reason, int otherAttempt, Lis
             }
         }
         return false;
+    }
+
+    public boolean hasUnknownPart() {
+        return parts.stream().anyMatch(part -> part.partState instanceof PartState.Unknown);
     }
 
     public boolean landed() {

@@ -35,7 +35,8 @@ public final class ConvoyEntry {
         SHARES(1),
         END(2),
         FORGET(3),
-        WITHOUT(4);
+        WITHOUT(4),
+        AMENDED_END(5);
 
         static final Numbering<Kind> ALL = Numbering.of(values());
 
@@ -85,6 +86,14 @@ public final class ConvoyEntry {
         return convoy.write(Kind.END.begin(0)).number(lastBlock).toArray();
     }
 
+    /// The same, and then carries out these decisions.
+    static byte[] amendedEnd(ConvoyId convoy, long lastBlock, byte[] decisions) {
+        return convoy.write(Kind.AMENDED_END.begin(decisions.length))
+                .number(lastBlock)
+                .raw(decisions, 0, decisions.length)
+                .toArray();
+    }
+
     /// Only after the end.
     public static byte[] forget(ConvoyId convoy) {
         return convoy.write(Kind.FORGET.begin(0)).toArray();
@@ -108,11 +117,16 @@ public final class ConvoyEntry {
             return entry;
         }
         Decoder in = new Decoder(entry, 1, entry.length);
-        if (in.choice(Kind.ALL) != Kind.SHARES) {
+        Kind kind = in.choice(Kind.ALL);
+        if (kind == Kind.SHARES) {
+            in.skipNumbers(1);
+            var _ = in.list(Share::read);
+        } else if (kind == Kind.AMENDED_END) {
+            var _ = ConvoyId.read(in);
+            in.skipNumbers(1);
+        } else {
             return new byte[0];
         }
-        in.skipNumbers(1);
-        var _ = in.list(Share::read);
         return Arrays.copyOfRange(entry, in.position(), entry.length);
     }
 

@@ -1,5 +1,6 @@
 package io.landfall.core.runtime;
 
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.landfall.core.model.BlockHeader;
@@ -74,7 +75,7 @@ final class HeldEntries {
         switch (in.choice(ConvoyEntry.Kind.ALL)) {
             case JOIN -> join(Roster.read(in));
             case SHARES -> addShares(in.number(), in.list(ConvoyEntry.Share::read), entry, in.position());
-            case END -> end(ConvoyId.read(in), in.number());
+            case END, AMENDED_END -> end(ConvoyId.read(in), in.number(), in);
             case WITHOUT -> doWithout(ConvoyId.read(in), in.integers());
             case FORGET -> forget(ConvoyId.read(in));
         }
@@ -154,7 +155,7 @@ final class HeldEntries {
         return true;
     }
 
-    private void end(ConvoyId convoy, long lastBlock) {
+    private void end(ConvoyId convoy, long lastBlock, Decoder amendments) {
         ConvoyRecords.Record record = records.find(convoy);
         if (record == null) {
             return;
@@ -163,8 +164,26 @@ final class HeldEntries {
             var _ = raiseMark(record, lastBlock);
             heldChanged |= !held.isEmpty();
             held.clear();
+            if (amendments.hasMore()) {
+                target.carryOut(amendments, false);
+            }
         }
         records.end(record, lastBlock);
+    }
+
+    /// The groups that it has logged that it does without, if that convoy's shares are held. Else none.
+    Set<Integer> without(ConvoyId convoy) {
+        ConvoyRecords.Record record = records.current();
+        return record != null && record.roster.id().equals(convoy) && holdsShares() ? record.without() : Set.of();
+    }
+
+    /// The decisions that an end would apply, from the first share beyond that mark.
+    List<Decoder> decisionsBetween(long mark, long lastBlock) {
+        return held.stream()
+                .dropWhile(piece -> piece.block == null || piece.block.number() <= mark)
+                .takeWhile(piece -> piece.block == null || piece.block.number() <= lastBlock)
+                .map(piece -> new Decoder(piece.entry, piece.start, piece.end))
+                .toList();
     }
 
     private void doWithout(ConvoyId convoy, List<Integer> groups) {

@@ -49,7 +49,7 @@ public final class ConvoyEnds {
         void doWithout(Set<Integer> groups);
 
         /// @param without the groups whose reports this leaves out
-        void ended(long lastBlock, Set<Integer> without);
+        void ended(long mark, long lastBlock, Set<Integer> without);
 
         /// Every group has the end, or knows nothing, or is given up.
         void forget();
@@ -114,6 +114,7 @@ public final class ConvoyEnds {
         private final Map<Integer, Long> heardNanos = new HashMap<>();
         private final Map<Integer, Seeker> seekers = new TreeMap<>();
         private final Set<Integer> without = new TreeSet<>();
+        private long mark;
         private boolean isLookDue;
         private boolean hasWarned;
 
@@ -132,6 +133,7 @@ public final class ConvoyEnds {
             if (!isDone(report.group()) && !report.equals(reports.put(report.group(), report))) {
                 if (report instanceof ConvoyReport.Holding holding) {
                     without.addAll(holding.without());
+                    mark = Math.max(mark, holding.mark());
                 }
                 lookSoon();
             }
@@ -157,10 +159,6 @@ public final class ConvoyEnds {
             Set<Integer> givenUp = Set.copyOf(without);
             var end = ConvoyEnd.of(roster, reports.values(), givenUp);
             boolean isOver = roster.groups().stream().allMatch(this::isDone);
-            long mark = reports.values().stream()
-                    .mapToLong(report -> report instanceof ConvoyReport.Holding holding ? holding.mark() : 0)
-                    .max()
-                    .orElse(0);
             seekers.forEach((group, seeker) -> {
                 if (givenUp.contains(group)) {
                     return;
@@ -168,7 +166,7 @@ public final class ConvoyEnds {
                 if (isOver) {
                     seeker.forget();
                 } else if (!isDone(group) && end.isPresent()) {
-                    seeker.ended(end.getAsLong(), givenUp);
+                    seeker.ended(mark, end.getAsLong(), givenUp);
                 } else if (!isDone(group) && !givenUp.isEmpty()) {
                     seeker.doWithout(givenUp);
                 } else if (reports.get(group) instanceof ConvoyReport.Holding holding && holding.mark() < mark) {

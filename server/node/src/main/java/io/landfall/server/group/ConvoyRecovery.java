@@ -1,5 +1,6 @@
 package io.landfall.server.group;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.landfall.core.message.ReplyAddress;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class ConvoyRecovery {
     /// Longer than this, a record waits for a group that is dead, and a node must be able to leave all the same.
     private static final long PINS_VOTERS_NANOS = MINUTES.toNanos(1);
+
+    private static final long AWAITS_FINALIZING_NANOS = SECONDS.toNanos(1);
 
     private record Question(ReplyAddress from, ConvoyId convoy) {}
 
@@ -229,12 +232,17 @@ final class ConvoyRecovery {
         }
 
         @Override
-        public void ended(long lastBlock, Set<Integer> leftOut) {
+        public void ended(long mark, long lastBlock, Set<Integer> leftOut) {
             onOwnLoop(() -> {
-                if (!hasEnd && leftOut.containsAll(without)) {
+                if (hasEnd || !leftOut.containsAll(without)) {
+                    return;
+                }
+                if (replica.entryToEnd(convoy, mark, lastBlock).orElse(null) instanceof byte[] entry) {
                     hasEnd = true;
                     context.mark(Metric.CONVOY_END_FOUND);
-                    term.append(ConvoyEntry.end(convoy, lastBlock), () -> {});
+                    term.append(entry, () -> {});
+                } else {
+                    context.schedule(AWAITS_FINALIZING_NANOS, () -> ended(mark, lastBlock, leftOut));
                 }
             });
         }

@@ -33,7 +33,7 @@ public final class StagedVerdicts {
         LANDS,
         /// It was lost, or nobody can have been told otherwise as far as these copies go.
         LEFT_OUT,
-        /// It is atomic and may have been confirmed, but is not known to be whole.
+        /// It may have been confirmed, or has landed elsewhere, but is not known to be whole.
         IN_DOUBT
     }
 
@@ -146,8 +146,10 @@ public final class StagedVerdicts {
         return verdicts;
     }
 
-    private boolean isRecorded(Ticket ticket) {
-        return ledger.get(ticket) instanceof LedgerView view && view.fact instanceof Ended;
+    private boolean isRecorded(Ticket ticket, int group) {
+        return ledger.get(ticket) instanceof LedgerView view
+                && view.fact instanceof Ended ended
+                && ended.revisions().getOrDefault(group, 0L) != Ended.UNKNOWN;
     }
 
     /// The revoked parts of a chosen copy that give way to a part which may land. Of two that are revoked, the first
@@ -169,7 +171,7 @@ public final class StagedVerdicts {
             } else if (fact instanceof UnderWay.Counter(String key, long value)) {
                 counters.put(Bytes.of(key), value);
             } else if (fact instanceof Staged part && of(part, groupOf(copy), revision) != Verdict.LEFT_OUT) {
-                (part.revoked() && !isRecorded(part.ticket()) ? revoked : firm).add(part.ticket());
+                (part.revoked() && !isRecorded(part.ticket(), groupOf(copy)) ? revoked : firm).add(part.ticket());
             }
         }
         OfflineRivals rivals = new OfflineRivals(counters);
@@ -196,6 +198,10 @@ public final class StagedVerdicts {
         if (view != null
                 && view.fact instanceof Ended ended
                 && !ended.revisions().isEmpty()) {
+            if (ended.revisions().getOrDefault(group, 0L) == Ended.UNKNOWN) {
+                boolean hasLandedElsewhere = ended.revisions().values().stream().anyMatch(each -> each != Ended.UNKNOWN);
+                return part.atomic() || hasLandedElsewhere ? Verdict.IN_DOUBT : Verdict.LEFT_OUT;
+            }
             // The outcome is that of the ID, so a revision that the copy has passed is another ticket's.
             boolean isOwed = ended.revisions().get(group) instanceof Long own
                     && (own > revision || part.part().getActionsCount() == 0);

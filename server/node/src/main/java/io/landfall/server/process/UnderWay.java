@@ -134,13 +134,17 @@ public sealed interface UnderWay {
 
     /// A copy of the ticket's shard has an outcome for its ID.
     ///
-    /// @param revisions of the parts that landed, by group
+    /// @param revisions of the parts that landed, by group, and [#UNKNOWN] for one whose collection was given up
     record Ended(Ticket ticket, Group shard, SortedMap<Integer, Long> revisions) implements UnderWay {
+        public static final long UNKNOWN = -1;
+
         public static Ended of(Ticket ticket, Group shard, TransactionOutcome outcome) {
             SortedMap<Integer, Long> revisions = new TreeMap<>();
             for (TransactionOutcome.Share share : outcome.parts()) {
                 if (share.partState() instanceof PartState.Committed(long revision)) {
                     revisions.put(share.collection(), revision);
+                } else if (share.partState() instanceof PartState.Unknown) {
+                    revisions.put(share.collection(), UNKNOWN);
                 }
             }
             return new Ended(ticket, shard, revisions);

@@ -1,5 +1,6 @@
 package io.landfall.server.process;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.api.Action;
@@ -35,6 +36,13 @@ class StagedVerdictsTest {
 
         assertThat(verdict(SHARD, lost)).isEqualTo(Verdict.LEFT_OUT);
         assertThat(verdict(SHARD, lost, new Group(1, 2, 9))).isEqualTo(Verdict.IN_DOUBT);
+    }
+
+    @Test
+    void aPartThatTheLedgerCallsUnknownIsInDoubt() {
+        TreeMap<Integer, Long> revisions = new TreeMap<>(Map.of(30, Ended.UNKNOWN, 31, 7L));
+
+        assertThat(verdict(SHARD, new Ended(TICKET, SHARD, revisions))).isEqualTo(Verdict.IN_DOUBT);
     }
 
     @Test
