@@ -123,7 +123,7 @@ function verdict({id, outcome, reason, parts = [], message, time, declined}, fat
     LOST: reason === 'UNDONE' ? 'It had landed, and a restore undid it. Its effects outside Landfall may remain.'
       : 'Nothing of this attempt landed, and nothing ever will.',
     PARTIAL: parts.some(part => part.state === 'UNKNOWN')
-      ? `${landed} of its ${plural(parts.length, 'part')} landed for certain. A collection was given up before it said how its part ended.`
+      ? `${landed} of its ${plural(parts.length, 'part')} landed for certain. A group was given up before it said how the rest ended.`
       : `${landed} of its ${plural(parts.length, 'part')} landed, and the rest never will. Its commit did not `
       + 'reach a collection within the hold, and a rival took the keys meanwhile. Nothing is rolled back.',
     PENDING: 'It has no outcome yet. This page follows it.',
@@ -166,7 +166,7 @@ function partCard({outcome, reason, parts, withoutRevisions}, {part, writes, ent
     h('p.state', state, part.revision && ` at revision ${part.revision}`),
     part.state === 'LANDED' && !part.revision && h('p', withoutRevisions
       ? 'It is atomic, and has yet to get its revisions. Reads of its keys wait for that.' : REASONS.NO_ACTIONS()),
-    givenUp && h('p', 'This collection was given up. The part may have landed there, or have failed its checks. An export shows what is left.'),
+    givenUp && h('p', 'This collection or the ledger shard was given up. The part may have landed, or have failed its checks.'),
     part.state === 'STAGED' && h('p', 'Its keys are reserved, and reads do not see it.'),
     missing && h('p', REASONS[part.reason]?.(key) ?? h('span.quiet', reason === 'UNDONE' ? 'The restored data do not have it.' : unexplained)),
     entry && h('p', 'That key is now ', h('code', valueOf(entry) ?? 'absent'), expiryOf(entry.expiry),

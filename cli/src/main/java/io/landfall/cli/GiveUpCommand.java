@@ -13,10 +13,9 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "give-up",
         description = {
-            "Gives up a group that is dead for good, so that the groups which wait for it serve again.",
+            "Gives up a group that is dead for good, so that the groups and transactions which wait for it go on.",
             "It NEVER SERVES AGAIN, even if its members come back. Their disks keep what they have, for `export`.",
-            "It is refused unless status says that a convoy is waiting for that group,",
-            "and while that group has a leader, or a majority of sound members."
+            "It is refused while that group has a leader, or a majority of sound members."
         },
         footer = "%nExample: landfall give-up orders --for-good")
 final class GiveUpCommand implements Runnable {
@@ -38,14 +37,11 @@ final class GiveUpCommand implements Runnable {
             Health health = Health.ask(admins, cluster.addresses());
             ConvoyAdvice convoys = new ConvoyAdvice(health);
             if (!convoys.givenUp().contains(group)) {
-                NodeInfo waiting = convoys.nodeThatWaitsFor(group)
-                        .orElseThrow(() -> new ClusterException("no convoy is waiting for '" + Words.printable(group)
-                                + "', so nothing was given up: `landfall status` names the groups that are awaited"));
                 if (convoys.isAlive(group)) {
                     throw new ClusterException("'" + Words.printable(group) + "' is not dead, so nothing was given up:"
-                            + " enough of its members run, and it serves again once they have caught up");
+                            + " enough of its members run, and it serves once they have caught up");
                 }
-                var _ = admins.at(waiting.getApi())
+                var _ = admins.at(convoys.nodeThatWaitsFor(group).map(NodeInfo::getApi).orElseGet(health::takingOrders))
                         .giveUp(GiveUpRequest.newBuilder().setGroup(group).build());
             }
             System.out.println(group + " is given up. The groups that waited only for it serve again within seconds.");

@@ -1,45 +1,60 @@
 package io.landfall.server;
 
-import io.landfall.server.group.ConvoyEnds;
-import io.landfall.replication.Groups;
-import java.util.List;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.grpc.Status;
 import io.landfall.core.directory.Catalog;
 import io.landfall.core.message.ToDirectory;
+import io.landfall.replication.loop.Loop;
 import io.landfall.server.calls.CallRouter;
 import io.landfall.server.catalog.CatalogCache;
 import io.landfall.server.common.ApiException;
 import io.landfall.server.group.LocalGroups;
+import io.landfall.server.monitoring.OverviewCollector;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
-/// Passes on the operator's order to give a dead group up. Nothing undoes that, so a node takes it only for a group
-/// whose silence keeps one of its own convoys from ending, and of which its own member knows no leader.
-record GiveUpOrders(CatalogCache catalog, Groups groups, LocalGroups members, CallRouter calls) {
+/// Passes on the operator's order to give a dead group up. Nothing undoes that, so a node takes it only if none of the
+/// group's members knows of a leader, and that has lasted longer than an election.
+record GiveUpOrders(CatalogCache catalog, OverviewCollector nodes, LocalGroups members, CallRouter calls, Loop loop) {
+    private static final int LOOKS = 5;
+    private static final long BETWEEN_LOOKS_NANOS = SECONDS.toNanos(1);
+
     /// @param name as a status gives it
     CompletableFuture<Void> take(String name) {
-        return members.open()
-                .thenCombine(groups.status(), (open, held) -> find(name, open.convoys().waits(), held))
-                .thenCompose(group -> calls.changeDirectory(new ToDirectory.GiveUp(group)));
+        return members.open().thenCompose(open -> {
+            Catalog known = catalog.get();
+            Catalog.Group group = find(name, known);
+            // A convoy's wait is shown only after as long a silence.
+            boolean isAwaited = open.convoys().waits().stream().anyMatch(wait -> wait.awaited().contains(group.id()));
+            return requireDead(group, known.isGivenUp(group.id()) ? 0 : isAwaited ? 1 : LOOKS)
+                    .thenCompose(_ -> calls.changeDirectory(new ToDirectory.GiveUp(group.id())));
+        });
     }
 
-    private int find(String name, List<ConvoyEnds.Wait> waits, List<Groups.Status> held) {
-        Catalog known = catalog.get();
-        int group = Stream.concat(
-                        known.givenUp().stream().filter(each -> !known.isDropped(each)),
-                        waits.stream().flatMap(wait -> wait.awaited().stream()))
-                .filter(each -> StatusCollector.label(each, known).equals(name))
-                .findAny()
+    private static Catalog.Group find(String name, Catalog known) {
+        return known.groups().stream()
+                .filter(group -> group.id() != Catalog.DIRECTORY && !known.isRemoved(group.id()))
+                .filter(group -> known.label(group).equals(name) || group.equals(known.collection(name)))
+                .reduce((_, later) -> later)
                 .orElseThrow(() -> new ApiException(
                         Status.Code.FAILED_PRECONDITION,
-                        "no convoy on this node is waiting for that group, so nothing was given up:"
-                                + " `landfall status` names those that are awaited"));
-        if (!known.isGivenUp(group) && held.stream().anyMatch(member -> member.group() == group && !member.lacksALeader())) {
-            throw new ApiException(
-                    Status.Code.FAILED_PRECONDITION,
-                    "that group is not dead, so nothing was given up: it has a leader, and serves again once a majority"
-                            + " of its members have caught up");
+                        "no collection or ledger shard has that name, so nothing was given up"));
+    }
+
+    private CompletableFuture<Void> requireDead(Catalog.Group group, int looks) {
+        if (looks == 0) {
+            return CompletableFuture.completedFuture(null);
         }
-        return group;
+        return nodes.survey(group.members()).thenCompose(found -> {
+            if (found.getNodesList().stream().anyMatch(node -> node.getGroupsCountedList().contains(group.id()))) {
+                throw new ApiException(
+                        Status.Code.FAILED_PRECONDITION,
+                        "that group is not dead, so nothing was given up: it has a leader, and serves once a majority"
+                                + " of its members have caught up");
+            }
+            CompletableFuture<Void> due = new CompletableFuture<>();
+            loop.execute(() -> loop.schedule(looks > 1 ? BETWEEN_LOOKS_NANOS : 0, () -> due.complete(null)));
+            return due.thenCompose(_ -> requireDead(group, looks - 1));
+        });
     }
 }

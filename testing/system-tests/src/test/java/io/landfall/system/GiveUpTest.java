@@ -54,7 +54,7 @@ class GiveUpTest {
                     () -> client.submit(new Draft().put("dead", "k", EARLY).build(TestCluster.unique("early")))
                             instanceof Outcome.Committed);
         }
-        assertThat(giveUp("dead").error()).contains("no convoy is waiting for 'dead'");
+        assertThat(giveUp("dead").error()).contains("'dead' is not dead");
         for (int stops = 1; !stopsWhileHolding(); stops++) {
             assertThat(stops).isLessThan(MOST_STOPS);
         }

@@ -1,5 +1,6 @@
 package io.landfall.core.collection;
 
+import java.util.stream.IntStream;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -217,9 +218,19 @@ final class AtomicParts {
                 : null;
     }
 
+    /// Its own, or the first living one if that has been given up.
+    int shardToAsk(LivePart part) {
+        return context.isGivenUp(part.ticket.shard())
+                ? IntStream.iterate(1, group -> group + 1)
+                        .filter(group -> !context.isGivenUp(group))
+                        .findFirst()
+                        .orElseThrow()
+                : part.ticket.shard();
+    }
+
     /// Asks the ledger about a part of either kind.
     void reportOverdue(LivePart part, long nowNanos) {
-        context.send(part.ticket.shard(), new ToLedger.Overdue(part.ticket, context.group(), part.header));
+        context.send(shardToAsk(part), new ToLedger.Overdue(part.ticket, context.group(), part.header));
         if (part.staging instanceof Staging staging) {
             staging.askedNanos = nowNanos;
             staging.unansweredSinceNanos = staging.unanswered ? staging.unansweredSinceNanos : nowNanos;

@@ -1,5 +1,6 @@
 package io.landfall.core.collection;
 
+import io.landfall.core.message.ToCollection;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -136,7 +137,12 @@ final class Contests {
         long now = context.nanoTime();
         undecided.forEach((ticket, rival) -> {
             if (!rival.asked || now - rival.askedNanos >= context.patienceNanos(ASK_AGAIN_NANOS)) {
-                context.send(ticket.shard(), rival.question);
+                if (context.isGivenUp(ticket.shard())) {
+                    // Nobody will say, and it may have landed.
+                    context.send(context.group(), new ToCollection.Landing(ticket, false));
+                } else {
+                    context.send(ticket.shard(), rival.question);
+                }
                 if (rival.asked) {
                     context.doubt(ticket.shard());
                 }

@@ -56,7 +56,7 @@ final class OverdueReports {
                 part.reportedOverdue = true;
                 // The doubt makes the next report try another member. This one goes to the best guess.
                 parts.atomics().reportOverdue(part, now);
-                context.doubt(part.ticket.shard());
+                context.doubt(parts.atomics().shardToAsk(part));
             }
         }
     }

@@ -17,6 +17,9 @@ public record TransactionMetadata(Bytes label, Bytes context, Bytes result, Byte
     public static final TransactionMetadata NONE =
             new TransactionMetadata(Bytes.EMPTY, Bytes.EMPTY, Bytes.EMPTY, Bytes.EMPTY, 0);
 
+    /// The label of a partial that stands for a transaction whose shard was given up. Its context is that one's ID.
+    public static final Bytes OF_A_GIVEN_UP_SHARD = Bytes.of("given-up-shard");
+
     private static final int HAS_LABEL = 1;
     private static final int HAS_CONTEXT = 2;
     private static final int HAS_RESULT = 4;

@@ -48,6 +48,9 @@ final class FeedPage {
 
     private final Set<Integer> heard = new HashSet<>();
     private final Map<Integer, ToGateway.PartialFeed> news = new LinkedHashMap<>();
+    /// How many shards are not asked, since their partials went with them.
+    private int givenUp;
+
     private long heardNanos;
     private boolean patient = true;
     private boolean ended;
@@ -84,7 +87,11 @@ final class FeedPage {
             endIfReady();
         });
         for (int shard = 1; shard <= query.shards; shard++) {
-            ask(shard, 0);
+            if (exchange.catalog().isGivenUp(shard)) {
+                givenUp++;
+            } else {
+                ask(shard, 0);
+            }
         }
     }
 
@@ -138,7 +145,7 @@ final class FeedPage {
     }
 
     private void endIfReady() {
-        boolean heardEnough = heard.size() == query.shards || (!patient && !heard.isEmpty());
+        boolean heardEnough = heard.size() + givenUp == query.shards || (!patient && !heard.isEmpty());
         if (heardEnough && (!news.isEmpty() || wait.nextMillis() == 0)) {
             end();
         }
@@ -196,6 +203,6 @@ final class FeedPage {
         }
         news.forEach((shard, feed) -> cursor.advance(shard, feed.reached()));
         boolean more = leftOut || news.values().stream().anyMatch(ToGateway.PartialFeed::more);
-        return page.setCursor(cursor.toString()).setCaughtUp(heard.size() == query.shards && !more);
+        return page.setCursor(cursor.toString()).setCaughtUp(heard.size() + givenUp == query.shards && !more);
     }
 }

@@ -68,6 +68,11 @@ public final class OverviewCollector {
         return CompletableFuture.supplyAsync(this::sharedOverview, loop).thenCompose(shared -> shared);
     }
 
+    /// What a few nodes say of themselves.
+    public CompletableFuture<Survey> survey(List<Integer> nodes) {
+        return CompletableFuture.supplyAsync(() -> askEach(nodes), loop).thenCompose(found -> found);
+    }
+
     private CompletableFuture<ClusterOverview> sharedOverview() {
         if (latest == null || (latest.isDone() && loop.nanoTime() - latestNanos >= NodeSampler.SHARED_NANOS)) {
             latestNanos = loop.nanoTime();
