@@ -1,6 +1,7 @@
 package io.landfall.cli;
 
 import static java.util.function.Predicate.not;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.landfall.api.Convoys;
 import io.landfall.api.NodeInfo;
@@ -65,7 +66,8 @@ record ConvoyAdvice(Health health) {
 
     /// Whether it can serve again with the members that run now.
     boolean isAlive(String group) {
-        return health.groups().stream().anyMatch(each -> each.name().equals(group) && (each.led() || each.spare() >= 0));
+        return health.groups().stream()
+                .anyMatch(each -> each.name().equals(group) && (each.led() || each.spare() >= 0));
     }
 
     Optional<NodeInfo> nodeThatWaitsFor(String group) {

@@ -41,7 +41,9 @@ final class GiveUpCommand implements Runnable {
                     throw new ClusterException("'" + Words.printable(group) + "' is not dead, so nothing was given up:"
                             + " enough of its members run, and it serves once they have caught up");
                 }
-                var _ = admins.at(convoys.nodeThatWaitsFor(group).map(NodeInfo::getApi).orElseGet(health::takingOrders))
+                var _ = admins.at(convoys.nodeThatWaitsFor(group)
+                                .map(NodeInfo::getApi)
+                                .orElseGet(health::takingOrders))
                         .giveUp(GiveUpRequest.newBuilder().setGroup(group).build());
             }
             System.out.println(group + " is given up. The groups that waited only for it serve again within seconds.");

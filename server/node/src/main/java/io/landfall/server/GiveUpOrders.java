@@ -25,7 +25,8 @@ record GiveUpOrders(CatalogCache catalog, OverviewCollector nodes, LocalGroups m
             Catalog known = catalog.get();
             Catalog.Group group = find(name, known);
             // A convoy's wait is shown only after as long a silence.
-            boolean isAwaited = open.convoys().waits().stream().anyMatch(wait -> wait.awaited().contains(group.id()));
+            boolean isAwaited = open.convoys().waits().stream()
+                    .anyMatch(wait -> wait.awaited().contains(group.id()));
             return requireDead(group, known.isGivenUp(group.id()) ? 0 : isAwaited ? 1 : LOOKS)
                     .thenCompose(_ -> calls.changeDirectory(new ToDirectory.GiveUp(group.id())));
         });
@@ -46,7 +47,8 @@ record GiveUpOrders(CatalogCache catalog, OverviewCollector nodes, LocalGroups m
             return CompletableFuture.completedFuture(null);
         }
         return nodes.survey(group.members()).thenCompose(found -> {
-            if (found.getNodesList().stream().anyMatch(node -> node.getGroupsCountedList().contains(group.id()))) {
+            if (found.getNodesList().stream()
+                    .anyMatch(node -> node.getGroupsCountedList().contains(group.id()))) {
                 throw new ApiException(
                         Status.Code.FAILED_PRECONDITION,
                         "that group is not dead, so nothing was given up: it has a leader, and serves once a majority"

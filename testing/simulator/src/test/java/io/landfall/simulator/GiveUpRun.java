@@ -1,11 +1,11 @@
 package io.landfall.simulator;
 
-import io.landfall.api.NodeStatus;
 import static io.landfall.simulator.Scene.part;
 import static io.landfall.simulator.Scene.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.api.Answer;
+import io.landfall.api.NodeStatus;
 import io.landfall.api.Outcome;
 import io.landfall.api.PartOutcome;
 import io.landfall.core.directory.Catalog;
@@ -32,7 +32,8 @@ final class GiveUpRun implements AutoCloseable {
     private static final int SEATS = 5;
     private static final int MOST_ORDERS = 5;
 
-    private record Sent(String id, List<String> collections, boolean atomic, boolean takesASeat, Supplier<Answer> answer) {
+    private record Sent(
+            String id, List<String> collections, boolean atomic, boolean takesASeat, Supplier<Answer> answer) {
         String name() {
             return id.split("~", -1)[0];
         }
@@ -61,7 +62,11 @@ final class GiveUpRun implements AutoCloseable {
         scene.commit(part("d", put("seats", SEATS, "")));
         int kind = random.nextInt(5);
         if (kind != 0) {
-            dead.put("d", scene.call("create_collection { name: 'd' }").getCollection().getId());
+            dead.put(
+                    "d",
+                    scene.call("create_collection { name: 'd' }")
+                            .getCollection()
+                            .getId());
         }
         if (kind <= 1) {
             int shard = random.nextInt(SHARDS);
@@ -109,7 +114,8 @@ final class GiveUpRun implements AutoCloseable {
                     : random.nextInt(4) == 0 ? put("hot", 1, "") : "";
             fields.append(' ').append(part(collection, put(name, 1, expiry) + more));
         }
-        sent.add(new Sent(id, collections, atomic, takesASeat, scene.start("deadline_millis: 3000 submit { " + fields + " }")));
+        sent.add(new Sent(
+                id, collections, atomic, takesASeat, scene.start("deadline_millis: 3000 submit { " + fields + " }")));
     }
 
     private void stallSomething() {
@@ -153,7 +159,9 @@ final class GiveUpRun implements AutoCloseable {
             List<Answer> scans = dead.containsKey(collection)
                     ? looks.stream().map(Supplier::get).toList()
                     : List.of(scene.call("scan { limit: 10000 collection: '" + collection + "' }"));
-            require(dead.containsKey(collection) || scans.getFirst().hasScan(), "a scan gave " + scans.stream().limit(1).toList());
+            require(
+                    dead.containsKey(collection) || scans.getFirst().hasScan(),
+                    "a scan gave " + scans.stream().limit(1).toList());
             Set<String> shown = new HashSet<>();
             scans.forEach(scan -> scan.getScan().getEntriesList().forEach(entry -> shown.add(entry.getKey())));
             keys.put(collection, shown);
@@ -197,7 +205,8 @@ final class GiveUpRun implements AutoCloseable {
         Outcome outcome = scene.call("resolve { id: '" + each.id + "' }").getOutcome();
         List<String> landedIn = landedIn(each);
         String story = each + " is in " + landedIn + ", was told " + told.getOutcome() + " and is " + outcome;
-        boolean isUnknown = outcome.getPartsList().stream().anyMatch(part -> part.getState() == PartOutcome.State.UNKNOWN);
+        boolean isUnknown =
+                outcome.getPartsList().stream().anyMatch(part -> part.getState() == PartOutcome.State.UNKNOWN);
         switch (outcome.getOutcome()) {
             case LOST -> require(landedIn.isEmpty(), story);
             case COMMITTED -> require(landedIn.containsAll(living(each)), story);
@@ -208,20 +217,24 @@ final class GiveUpRun implements AutoCloseable {
             String collection = part.getCollection();
             require(
                     switch (part.getState()) {
-                        case LANDED -> part.getRevision() > 0 && (landedIn.contains(collection) || dead.containsKey(collection));
+                        case LANDED ->
+                            part.getRevision() > 0 && (landedIn.contains(collection) || dead.containsKey(collection));
                         case NOT_LANDED -> !landedIn.contains(collection);
                         default -> dead.containsKey(collection);
                     },
                     story);
         }
-        boolean wasFinal = told.getOutcome() != Outcome.Kind.PENDING && told.getOutcome() != Outcome.Kind.KIND_UNSPECIFIED;
+        boolean wasFinal =
+                told.getOutcome() != Outcome.Kind.PENDING && told.getOutcome() != Outcome.Kind.KIND_UNSPECIFIED;
         boolean wasConfirmed = told.getOutcome() == Outcome.Kind.COMMITTED;
         require(!wasFinal || told.getOutcome() == outcome.getOutcome() || (wasConfirmed && isUnknown), story);
         return outcome.getOutcome();
     }
 
     private List<String> living(Sent each) {
-        return each.collections.stream().filter(collection -> !dead.containsKey(collection)).toList();
+        return each.collections.stream()
+                .filter(collection -> !dead.containsKey(collection))
+                .toList();
     }
 
     private List<String> landedIn(Sent each) {

@@ -1,31 +1,31 @@
 package io.landfall.simulator;
 
-import io.landfall.api.FinalizeUpgradeRequest;
-import io.landfall.core.wire.ClusterVersion;
-import java.time.Duration;
-import static java.util.stream.Collectors.joining;
-import java.util.stream.Stream;
 import static io.landfall.simulator.BackupSimulationTest.SILENT;
 import static io.landfall.simulator.Scene.part;
 import static io.landfall.simulator.Scene.put;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.api.Answer;
 import io.landfall.api.ClusterChangesResponse;
 import io.landfall.api.CollectionChange;
+import io.landfall.api.FinalizeUpgradeRequest;
 import io.landfall.api.Outcome;
 import io.landfall.api.Reason;
 import io.landfall.backup.Backup;
 import io.landfall.backup.BackupFolder;
 import io.landfall.backup.RestorePlan;
 import io.landfall.backup.Target;
+import io.landfall.core.wire.ClusterVersion;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -124,7 +124,8 @@ class GivenUpTest {
         giveUp("dead");
 
         assertThat(lookUp("paid~2")).startsWith("PARTIAL").endsWith("dead=UNKNOWN");
-        Outcome retry = scene.call("submit { id: 'paid~3' " + addTo("alive") + " }").getOutcome();
+        Outcome retry =
+                scene.call("submit { id: 'paid~3' " + addTo("alive") + " }").getOutcome();
         assertThat(retry.getReason()).isEqualTo(Reason.OTHER_ATTEMPT);
         assertThat(retry.getRetryable()).isFalse();
         assertThat(scene.call("submit { id: 'paid~repair' " + addTo("alive") + " }")
@@ -169,7 +170,9 @@ class GivenUpTest {
     @Test
     void anEarlierClusterVersionMustBeFinalizedFirst() {
         try (Scene early = new Scene(cluster -> cluster.formAt(ClusterVersion.UNKNOWN_PARTS - 1), "dead")) {
-            int group = early.call("create_collection { name: 'dead' }").getCollection().getId();
+            int group = early.call("create_collection { name: 'dead' }")
+                    .getCollection()
+                    .getId();
             early.pass(30);
             early.silence(group);
             early.pass(10);
@@ -358,7 +361,8 @@ class GivenUpTest {
     }
 
     private String lookUp(String id) {
-        return describe(scene.call("deadline_millis: 2000 lookup { id: '" + id + "' }").getOutcome());
+        return describe(
+                scene.call("deadline_millis: 2000 lookup { id: '" + id + "' }").getOutcome());
     }
 
     private static String describe(Outcome outcome) {

@@ -1,6 +1,5 @@
 package io.landfall.core.collection;
 
-import java.util.stream.IntStream;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -11,6 +10,7 @@ import io.landfall.core.runtime.GroupContext;
 import io.landfall.core.runtime.OldestLock;
 import io.landfall.core.wire.Bytes;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// A collection's staged atomic parts, in the order in which they were staged.

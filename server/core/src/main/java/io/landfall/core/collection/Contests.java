@@ -1,10 +1,10 @@
 package io.landfall.core.collection;
 
-import io.landfall.core.message.ToCollection;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.landfall.core.collection.CollectionReplica.Decision;
+import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.Ticket;
 import io.landfall.core.runtime.GroupContext;

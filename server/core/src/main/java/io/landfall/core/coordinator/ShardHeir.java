@@ -1,7 +1,6 @@
 package io.landfall.core.coordinator;
 
 import static java.util.Objects.requireNonNull;
-import java.util.stream.Stream;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.landfall.core.directory.Catalog;
@@ -28,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /// Ends the parts that shards which were given up have left open. They report to the first living shard.
 ///
@@ -90,7 +90,10 @@ final class ShardHeir {
         awaited.forEach(context::doubt);
         if (awaited.isEmpty()) {
             survey++;
-            dead = IntStream.rangeClosed(1, shards).filter(context::isGivenUp).boxed().toList();
+            dead = IntStream.rangeClosed(1, shards)
+                    .filter(context::isGivenUp)
+                    .boxed()
+                    .toList();
             collections().forEach(awaited::add);
         }
         awaited.removeIf(collection -> context.isGivenUp(collection) || context.isDropped(collection));
@@ -141,10 +144,12 @@ final class ShardHeir {
     /// @param lacksACollection whether a collection has been given up too, where any part may have landed
     private void settle(Ticket ticket, TransactionHeader header, Orphan orphan, boolean lacksACollection) {
         // An ordinary transaction is confirmed only once it has landed, and nobody is told of a lapse.
-        boolean mayBeConfirmed = header.isAtomic() && !orphan.isBarred && !header.id().name().startsWith(LAPSE_PREFIX);
+        boolean mayBeConfirmed =
+                header.isAtomic() && !orphan.isBarred && !header.id().name().startsWith(LAPSE_PREFIX);
         boolean isWhole = header.isAtomic() && !orphan.isBarred && !orphan.committedIn.isEmpty();
         boolean lands = mayBeConfirmed || isWhole || orphan.hasWritten;
-        Runnable end = () -> order(!lands ? Verb.DISCARD : header.isAtomic() ? Verb.COMMIT : Verb.FINISH, ticket, orphan);
+        Runnable end =
+                () -> order(!lands ? Verb.DISCARD : header.isAtomic() ? Verb.COMMIT : Verb.FINISH, ticket, orphan);
         if (!lacksACollection && (isWhole || !lands)) {
             end.run();
             return;
@@ -168,8 +173,8 @@ final class ShardHeir {
         List<TransactionOutcome.Share> parts = Stream.concat(orphan.committedIn.stream(), orphan.openIn.stream())
                 .map(collection -> new TransactionOutcome.Share(collection, PartState.Unknown.UNRECORDED))
                 .toList();
-        TransactionMetadata metadata =
-                new TransactionMetadata(TransactionMetadata.OF_A_GIVEN_UP_SHARD, id.bytes(), Bytes.EMPTY, Bytes.EMPTY, 0);
+        TransactionMetadata metadata = new TransactionMetadata(
+                TransactionMetadata.OF_A_GIVEN_UP_SHARD, id.bytes(), Bytes.EMPTY, Bytes.EMPTY, 0);
         return new TransactionOutcome(
                 TransactionOutcome.Kind.PARTIAL,
                 Reason.NONE,

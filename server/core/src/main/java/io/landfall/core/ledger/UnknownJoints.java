@@ -26,8 +26,8 @@ final class UnknownJoints {
     /// Returns the decisions that must follow those of the blocks.
     static byte[] amend(List<Decoder> blocks, Set<Integer> givenUp) {
         Map<Bytes, IdRow> rows = new LinkedHashMap<>();
-        blocks.forEach(
-                decisions -> LoggedOutcomes.forEachPut(decisions, (key, stored) -> rows.put(key, IdRow.of(key, stored))));
+        blocks.forEach(decisions ->
+                LoggedOutcomes.forEachPut(decisions, (key, stored) -> rows.put(key, IdRow.of(key, stored))));
         Encoder out = new Encoder();
         for (IdRow own : rows.values()) {
             // Only a joint's commit is put, since any other closes a ticket.
@@ -61,7 +61,9 @@ final class UnknownJoints {
     private static void put(IdRow row, Encoder out) {
         out.choice(LedgerReplica.Decision.PUT).bytes(row.key).array(row.encode());
         if (IdKeys.millis(row.key) != IdKeys.UNTIMED) {
-            out.choice(LedgerReplica.Decision.PUT).bytes(IdKeys.lasting(row.key)).array(row.encode());
+            out.choice(LedgerReplica.Decision.PUT)
+                    .bytes(IdKeys.lasting(row.key))
+                    .array(row.encode());
         }
     }
 }

@@ -56,7 +56,10 @@ public sealed interface PartState {
     }
 
     default boolean isFinal() {
-        return this instanceof Committed || this instanceof Refused || this instanceof Dropped || this instanceof Unknown;
+        return this instanceof Committed
+                || this instanceof Refused
+                || this instanceof Dropped
+                || this instanceof Unknown;
     }
 
     /// The size of the actions that a dropped part keeps, and otherwise 0.

@@ -1,6 +1,5 @@
 package io.landfall.core.runtime;
 
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.landfall.core.model.BlockHeader;
@@ -14,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

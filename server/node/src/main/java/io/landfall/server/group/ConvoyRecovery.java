@@ -1,7 +1,7 @@
 package io.landfall.server.group;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.landfall.core.message.ReplyAddress;
 import io.landfall.core.message.ToGateway;
@@ -30,8 +30,6 @@ import org.jspecify.annotations.Nullable;
 final class ConvoyRecovery {
     /// Longer than this, a record waits for a group that is dead, and a node must be able to leave all the same.
     private static final long PINS_VOTERS_NANOS = MINUTES.toNanos(1);
-
-    private static final long AWAITS_FINALIZING_NANOS = SECONDS.toNanos(1);
 
     private record Question(ReplyAddress from, ConvoyId convoy) {}
 
@@ -183,6 +181,8 @@ final class ConvoyRecovery {
 
     /// What this term has logged about one convoy. It counts from the append, since it may commit at any moment.
     private final class Seeking implements ConvoyEnds.Seeker {
+        private static final long AWAITS_FINALIZING_NANOS = SECONDS.toNanos(1);
+
         private final ConvoyId convoy;
         private final LeaderLog term;
         private final long beganNanos = context.nanoTime();

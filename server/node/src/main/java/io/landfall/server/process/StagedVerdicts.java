@@ -199,7 +199,8 @@ public final class StagedVerdicts {
                 && view.fact instanceof Ended ended
                 && !ended.revisions().isEmpty()) {
             if (ended.revisions().getOrDefault(group, 0L) == Ended.UNKNOWN) {
-                boolean hasLandedElsewhere = ended.revisions().values().stream().anyMatch(each -> each != Ended.UNKNOWN);
+                boolean hasLandedElsewhere =
+                        ended.revisions().values().stream().anyMatch(each -> each != Ended.UNKNOWN);
                 return part.atomic() || hasLandedElsewhere ? Verdict.IN_DOUBT : Verdict.LEFT_OUT;
             }
             // The outcome is that of the ID, so a revision that the copy has passed is another ticket's.

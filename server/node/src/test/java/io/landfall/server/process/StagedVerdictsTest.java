@@ -1,6 +1,5 @@
 package io.landfall.server.process;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.api.Action;
@@ -13,6 +12,7 @@ import io.landfall.server.process.UnderWay.Group;
 import io.landfall.server.process.UnderWay.Staged;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
