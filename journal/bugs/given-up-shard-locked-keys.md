@@ -15,4 +15,4 @@ A tester gave up a damaged ledger shard. The atomic parts that it had staged kep
 
 **Cost.** Two messages behind cluster version 17. The keys stay locked while any other collection is silent, or if no shard is left. An atomic transaction can land without a part that was never staged, and is then listed.
 
-**Test.** `GiveUpSeedsTest`.
+**Tests.** `GivenUpTest` and `GiveUpSeedsTest`.

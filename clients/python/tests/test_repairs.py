@@ -21,6 +21,13 @@ def answer(call: pb.Call) -> Any:
 
 
 class RepairsTest(unittest.TestCase):
+    def test_an_unknown_part_is_not_missing_and_cannot_be_redone(self) -> None:
+        partial = landfall.Partial(pb.Outcome(outcome="PARTIAL", parts=[{"collection": "dead", "state": "UNKNOWN"}]))
+
+        self.assertEqual([part.collection for part in partial.unknown], ["dead"])
+        self.assertEqual(partial.missing, [])
+        self.assertFalse(partial.can_be_redone)
+
     def test_eight_that_hang_do_not_keep_a_ninth_from_starting(self) -> None:
         started: set[str] = set()
         ended = threading.Event()

@@ -46,7 +46,7 @@ final class ResumeCommand implements Callable<Integer> {
                 listed.stream()
                         .filter(node -> answers.containsKey(node.reachedAt()))
                         .forEach(node -> node.requireSpelledAsIn(requireNonNull(answers.get(node.reachedAt()))));
-                return !answers.isEmpty() && Health.ask(admins, addresses).isServing();
+                return !answers.isEmpty() && servesAllThatCan(Health.ask(admins, addresses));
             };
             if (!json && serves.getAsBoolean() && !Health.ask(admins, addresses).isBeingRestored()) {
                 System.out.println("The cluster serves, and needs no order.");
@@ -58,5 +58,12 @@ final class ResumeCommand implements Callable<Integer> {
             new StatusReport(health).print(json);
             return serving && !health.isBeingRestored() ? 0 : 1;
         }
+    }
+
+    /// No order brings back a group that was given up.
+    static boolean servesAllThatCan(Health health) {
+        List<String> givenUp = new ConvoyAdvice(health).givenUp();
+        return health.groupsUnheardOf() == 0
+                && health.groups().stream().allMatch(group -> group.isServing() || givenUp.contains(group.name()));
     }
 }

@@ -10,6 +10,7 @@ import io.landfall.api.Action;
 import io.landfall.api.Add;
 import io.landfall.api.Call;
 import io.landfall.api.Part;
+import io.landfall.api.PartOutcome;
 import io.landfall.api.Transaction;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -20,6 +21,18 @@ class DraftTest {
     private static final long[] NUMBERS = {0, 1, -1, 63, 64, -65, 127, 128, 1L << 35, Long.MIN_VALUE, Long.MAX_VALUE};
 
     private final Random random = new Random(1);
+
+    @Test
+    void aPartialWithAnUnknownPartCannotBeRedone() {
+        PartOutcome unknown =
+                PartOutcome.newBuilder().setState(PartOutcome.State.UNKNOWN).build();
+        var partial = new Outcome.Partial(
+                io.landfall.api.Outcome.newBuilder().addParts(unknown).build());
+
+        assertThat(partial.unknown()).containsExactly(unknown);
+        assertThat(partial.canBeRedone()).isFalse();
+        assertThatThrownBy(() -> new Draft().redo(unknown)).hasMessageContaining("given up");
+    }
 
     @Test
     void everyCheckAndActionIsEncodedAsProtobufDoesAtEveryLengthOfALength() throws InvalidProtocolBufferException {

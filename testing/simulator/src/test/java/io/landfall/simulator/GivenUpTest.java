@@ -11,12 +11,15 @@ import io.landfall.api.Answer;
 import io.landfall.api.ClusterChangesResponse;
 import io.landfall.api.CollectionChange;
 import io.landfall.api.FinalizeUpgradeRequest;
+import io.landfall.api.NodeStatus;
 import io.landfall.api.Outcome;
 import io.landfall.api.Reason;
 import io.landfall.backup.Backup;
 import io.landfall.backup.BackupFolder;
 import io.landfall.backup.RestorePlan;
 import io.landfall.backup.Target;
+import io.landfall.core.directory.Catalog;
+import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.ClusterVersion;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,6 +38,10 @@ import org.junit.jupiter.api.io.TempDir;
 @SuppressWarnings("NullAway.Init")
 class GivenUpTest {
     private static final int SECOND_SHARD = 2;
+    private static final String NAME_IN_THE_SECOND_SHARD = Stream.iterate("x", name -> name + "y")
+            .filter(name -> Catalog.shardOf(Bytes.of(name), 2) == SECOND_SHARD)
+            .findFirst()
+            .orElseThrow();
 
     @AutoClose
     private final Scene scene = new Scene(SimulatedCluster::giveEveryMachineSeveralLoops, "alive", "dead");
@@ -201,6 +208,18 @@ class GivenUpTest {
     }
 
     @Test
+    void theNodesAreReadyWithoutIt() {
+        giveUpTheCollection();
+        scene.cluster.host(0).machine.crash();
+        scene.cluster.host(0).start();
+        scene.pass(10);
+
+        assertThat(scene.cluster.running())
+                .map(host -> host.status().getState())
+                .containsOnly(NodeStatus.State.SERVING);
+    }
+
+    @Test
     void aKeyThatAddsToItStillExpires() {
         String expiry = "ttl { seconds: 30 } on_expiry { collection: 'dead' key: 'n' delta: 1 }";
         scene.commit(part("alive", put("hold", 1, expiry)));
@@ -329,6 +348,48 @@ class GivenUpTest {
                 .allSatisfy(
                         answer -> assertThat(answer.getFailure().getMessage()).contains("ledger/1 has been given up"));
         assertThat(scene.keys("alive")).containsExactly("n=1");
+    }
+
+    @Test
+    void aShardsOpenAtomicTransactionLandsAndIsListedByAnother() {
+        strandAnAtomicTransactionOfTheSecondShard();
+        giveUp("ledger/1");
+        scene.pass(10);
+
+        assertThat(scene.keys("alive")).containsExactly("n=2");
+        assertThat(scene.keys("dead")).containsExactly("n=2");
+        Outcome listed = scene.call("partials {}").getPartials().getPartials(0);
+        assertThat(listed.getContext()).isEqualTo(NAME_IN_THE_SECOND_SHARD);
+        assertThat(scene.call("partial_feed {}").getPartialFeed().getCaughtUp()).isTrue();
+        assertThat(scene.call("acknowledge { id: '" + listed.getId() + "' }")
+                        .getOutcome()
+                        .hasClosure())
+                .isTrue();
+        assertThat(openPartials()).isEmpty();
+    }
+
+    @Test
+    void knownIssueItsKeysStayLockedIfNoShardIsLeft() {
+        strandAnAtomicTransactionOfTheSecondShard();
+        scene.silence(SECOND_SHARD - 1);
+        scene.pass(10);
+        giveUp("ledger/0");
+        giveUp("ledger/1");
+        scene.pass(10);
+
+        assertThatThrownBy(() -> scene.keys("alive")).hasMessageContaining("is locked by the atomic transaction");
+    }
+
+    private void strandAnAtomicTransactionOfTheSecondShard() {
+        scene.setFaults("stalls { step: COMMIT }");
+        scene.pass(5);
+        Answer confirmed = scene.call("submit { id: '" + NAME_IN_THE_SECOND_SHARD + "' atomic: true " + addTo("alive")
+                + addTo("dead") + " }");
+        assertThat(confirmed.getOutcome().getOutcome()).isEqualTo(Outcome.Kind.COMMITTED);
+        scene.silence(SECOND_SHARD);
+        scene.cluster.running().forEach(host -> host.machine.crash());
+        scene.cluster.members().forEach(Host::start);
+        scene.pass(30);
     }
 
     /// A stall ends a convoy only at its leader's next look, and one has just passed when this returns.
