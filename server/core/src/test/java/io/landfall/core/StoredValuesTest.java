@@ -169,6 +169,32 @@ class StoredValuesTest {
     }
 
     /// Deletes the history's rows of one kind, from a revision up to but not including another.
+    @ParameterizedTest
+    @ValueSource(ints = {DISPLACED, COMMITS})
+    void anErasureAfterHealingLeavesNoValue(int lost) {
+        StoredValuesTest other = new StoredValuesTest();
+        Bytes first = Bytes.of("17/first");
+        Bytes again = Bytes.of("17/again");
+        List<List<Change.Write>> commits = List.of(
+                List.of(new Change.Write(again, binary(20))),
+                List.of(new Change.Write(first, binary(5_000)), new Change.Write(again, binary(5_000))),
+                List.of(new Change.Write(first, Value.absent()), new Change.Write(again, Value.absent())));
+        for (StoredValuesTest member : List.of(this, other)) {
+            for (List<Change.Write> writes : commits) {
+                member.commit("t" + member.changes.size(), writes);
+                member.rig.pass(1_000);
+            }
+        }
+        rig.members.add(other.rig::answerLocally);
+        lose(lost, 2, 3);
+        assertChangesAfter(0);
+
+        rig.receive(new ToGroup.Erase(List.of(new Erasure(20, Bytes.of("17/"), 3))));
+        rig.pass(1_000);
+
+        assertThat(bytesIn(GroupRows.Table.HISTORY)).isLessThan(5_000);
+    }
+
     private void lose(int kind, long from, long to) {
         rig.pass(1_000);
         int before = rig.count(GroupRows.Table.HISTORY);
