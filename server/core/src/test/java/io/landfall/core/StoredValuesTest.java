@@ -23,12 +23,16 @@ import io.landfall.core.runtime.GroupRows;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Encoder;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -193,6 +197,79 @@ class StoredValuesTest {
         rig.pass(1_000);
 
         assertThat(bytesIn(GroupRows.Table.HISTORY)).isLessThan(5_000);
+    }
+
+    @Test
+    void aPageReadsEachLargeCommitOnceForAllItsPriorValues() {
+        load(5, 2_000, 30);
+        for (int change = 0; change < 200; change++) {
+            overwrite(change, 5);
+        }
+
+        List<Change> page = pageInDetail(5);
+
+        long scannedBytes = rig.scannedBytes;
+        assertThat(page).hasSize(200);
+        assertThat(scannedBytes).isLessThan(2L * bytesIn(GroupRows.Table.HISTORY));
+    }
+
+    /// Each commit is one row of 400 kB, and no two changes want a value from the same one.
+    @Test
+    void aPageEndsWhenItHasReadEnough() {
+        load(220, 1, 20);
+        for (int commit = 0; commit < 220; commit++) {
+            commit("again" + commit, List.of(writes(commit, 1, 20).getFirst(), ballast()));
+        }
+        for (int commit = 0; commit < 220; commit++) {
+            commit("over" + commit, writes(commit, 1, 1));
+        }
+
+        for (long after = 440; after < changes.size(); ) {
+            after += pageInDetail(after).size();
+            assertThat(rig.scannedBytes).isLessThan(70 << 20);
+        }
+    }
+
+    private Change.Write ballast() {
+        return new Change.Write(Bytes.of("ballast"), new Value.Binary(new Bytes(new byte[400_000])));
+    }
+
+    private void load(int commits, int keys, int valueBytes) {
+        for (int commit = 0; commit < commits; commit++) {
+            commit("load" + commit, writes(commit, keys, valueBytes));
+            rig.pass(1_000);
+        }
+    }
+
+    private List<Change.Write> writes(int commit, int keys, int valueBytes) {
+        return IntStream.range(0, keys)
+                .mapToObj(key -> new Change.Write(Bytes.of("%02d/%04d".formatted(commit, key)), binary(valueBytes)))
+                .toList();
+    }
+
+    /// One key of each of those commits.
+    private void overwrite(int key, int commits) {
+        commit(
+                "over" + key,
+                IntStream.range(0, commits)
+                        .mapToObj(commit -> new Change.Write(Bytes.of("%02d/%04d".formatted(commit, key)), binary(1)))
+                        .toList());
+    }
+
+    /// Checks what each key held before.
+    private List<Change> pageInDetail(long after) {
+        rig.pass(1_000);
+        rig.scannedBytes = 0;
+        List<Change> page =
+                ((ToGateway.Changes) ask(new ToCollection.ListChanges(after, 1_000, false, false, true))).changes();
+        Map<Bytes, Value> held = new HashMap<>();
+        changes.subList(0, (int) after)
+                .forEach(change -> change.writes().forEach(write -> held.put(write.key(), write.value())));
+        assertThat(page)
+                .isNotEmpty()
+                .flatMap(Change::writes)
+                .allMatch(write -> Objects.equals(write.before(), held.get(write.key())));
+        return page;
     }
 
     private void lose(int kind, long from, long to) {

@@ -32,7 +32,9 @@ final class SpaceMeter implements Runnable {
     ///
     /// @param fileBytes of its live files
     /// @param largestBytes the most that one merge rewrites
-    private record Contents(long fileBytes, long unflushedBytes, long largestBytes, long writtenBytes) {}
+    /// @param keysBytes the same, of the keys alone
+    private record Contents(
+            long fileBytes, long unflushedBytes, long largestBytes, long keysBytes, long writtenBytes) {}
 
     private record Reading(Contents contents, long totalBytes, long freeBytes, long mergedBytes, long toMergeBytes) {}
 
@@ -65,7 +67,7 @@ final class SpaceMeter implements Runnable {
     /// Whatever was written since the last reading counts as unflushed.
     Space space() {
         Reading last = reading;
-        long unflushed = last.contents.unflushedBytes + buffers.writtenBytes() - last.contents.writtenBytes;
+        long unflushed = unflushedBytes(last);
         long rewritten = last.contents.largestBytes + unflushed;
         return new Space(
                 disk,
@@ -78,29 +80,61 @@ final class SpaceMeter implements Runnable {
                 rewritten + rewritten / 8);
     }
 
+    private long unflushedBytes(Reading last) {
+        return last.contents.unflushedBytes + buffers.writtenBytes() - last.contents.writtenBytes;
+    }
+
+    /// What the store may still be given, beside what it keeps free.
+    long spareBytes() {
+        return spareBytes(reading);
+    }
+
+    private long spareBytes(Reading last) {
+        DiskRoom room = database.room();
+        return last.freeBytes - room.sharers() * unflushedBytes(last) - last.toMergeBytes - room.keptBytes();
+    }
+
+    /// The same, beside the room that each store on the disk needs to rewrite any one family of its keys. The merges
+    /// that are running may use that room, since they give it back.
+    long ampleBytes() {
+        Reading last = reading;
+        long family = last.contents.keysBytes + unflushedBytes(last);
+        long forRewrites = database.room().sharers() * (family + family / 16);
+        return spareBytes(last) - Math.max(0, forRewrites - last.mergedBytes - last.toMergeBytes);
+    }
+
+    /// For a caller that may wait for the disk.
+    synchronized void measure() {
+        reading = read(contents());
+    }
+
     @Override
     public void run() {
         try {
             for (long turn = 1; ; turn++) {
                 Thread.sleep(PAUSE);
-                DiskSize size = DiskSize.of(folder);
-                long free = size.freeBytes();
-                Reading last = reading;
-                boolean isDue = turn % TURNS_BETWEEN_READINGS == 0
-                        || (free != last.freeBytes && free < last.contents.fileBytes + AMPLE_BYTES);
-                reading = isDue
-                        ? read(contents())
-                        : new Reading(last.contents, size.totalBytes(), free, last.mergedBytes, last.toMergeBytes);
+                update(turn % TURNS_BETWEEN_READINGS == 0);
             }
         } catch (InterruptedException | StoreFailure _) {
             // The store is closing, or has already reported the failure.
         }
     }
 
+    private synchronized void update(boolean isDue) {
+        DiskSize size = database.diskSize();
+        long free = size.freeBytes();
+        Reading last = reading;
+        if (isDue || (free != last.freeBytes && free < last.contents.fileBytes + AMPLE_BYTES)) {
+            measure();
+        } else {
+            reading = new Reading(last.contents, size.totalBytes(), free, last.mergedBytes, last.toMergeBytes);
+        }
+    }
+
     private Reading read(Contents contents) {
         long reserved = database.room().reservedBytes();
         long merged = reserved > 0 ? Math.min(reserved, bytesOutsideTheLiveFiles()) : 0;
-        DiskSize size = DiskSize.of(folder);
+        DiskSize size = database.diskSize();
         return new Reading(contents, size.totalBytes(), size.freeBytes(), merged, reserved - merged);
     }
 
@@ -109,14 +143,16 @@ final class SpaceMeter implements Runnable {
         long unflushed = buffers.bufferedBytes();
         long files = 0;
         long largest = 0;
+        long keys = 0;
         for (ColumnFamilyHandle family : database.families().all()) {
             long tables = database.property(family, "live-sst-files-size");
             unflushed += Math.max(0, database.property(family, "cur-size-all-mem-tables") - EMPTY_BUFFER_BYTES);
             files += tables;
             largest = Math.max(largest, tables);
+            keys = database.families().of(Table.KEYS).contains(family) ? Math.max(keys, tables) : keys;
         }
         long blobs = database.property(database.families().of(Table.HISTORY).getFirst(), "live-blob-file-size");
-        return new Contents(files + blobs, unflushed, Math.max(largest, SpaceReclaimer.sliceOf(blobs)), written);
+        return new Contents(files + blobs, unflushed, Math.max(largest, SpaceReclaimer.sliceOf(blobs)), keys, written);
     }
 
     private long bytesOutsideTheLiveFiles() {

@@ -30,6 +30,11 @@ final class StoreWorkers extends ThreadPoolExecutor {
                 Thread.ofPlatform().daemon().name("store-" + name).factory());
     }
 
+    /// For a task of many reads, after each. It then counts as begun now, so only a read that hangs makes it old.
+    void noteProgress() {
+        start.get().setRelease(System.nanoTime());
+    }
+
     /// When the task began that has run the longest, or 0 if none runs.
     static long oldestTask(Collection<StoreWorkers> pools) {
         return pools.stream()

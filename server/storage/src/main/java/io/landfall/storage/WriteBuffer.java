@@ -38,6 +38,7 @@ final class WriteBuffer {
 
     private boolean wasLookedUp;
     private volatile boolean holdsDeletion;
+    private long displacedBytes;
 
     WriteBuffer(ChunkPool pool) {
         this.pool = pool;
@@ -56,15 +57,20 @@ final class WriteBuffer {
         }
     }
 
-    /// Whether it deletes any key or history.
+    /// Whether it deletes any key or history, or displaces a row.
     boolean holdsDeletion() {
         return holdsDeletion;
     }
 
+    /// For the thread that may change it. See [BatchWriter#write].
+    long displacedBytes() {
+        return displacedBytes;
+    }
+
     /// Says whether it could. It cannot without room in the pool, nor if the write deletes a range outside the history,
     /// which neither the index nor the sorting would heed.
-    boolean append(EncodedRows write) {
-        boolean deletes = false;
+    boolean append(EncodedRows write, long displaced) {
+        boolean deletes = displaced > 0;
         for (int row = 0; row < write.size(); row = write.next(row)) {
             if (write.kind(row) == EncodedRows.DELETE_RANGE && write.table(row) != Table.HISTORY) {
                 return false;
@@ -88,6 +94,7 @@ final class WriteBuffer {
             }
             size = start + write.size();
             holdsDeletion |= deletes;
+            displacedBytes += displaced;
             return true;
         } finally {
             lock.unlock();
@@ -107,6 +114,7 @@ final class WriteBuffer {
             chunks.clear();
             size = 0;
             holdsDeletion = false;
+            displacedBytes = 0;
             if (index == null || !wasLookedUp) {
                 index = null;
             } else if (index.isOversized()) {

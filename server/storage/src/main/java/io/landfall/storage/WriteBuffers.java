@@ -50,19 +50,21 @@ final class WriteBuffers implements AutoCloseable {
     }
 
     /// Writes to the group's live rows.
-    void write(int group, EncodedRows write) {
+    ///
+    /// @param displacedBytes see [BatchWriter#write]
+    void write(int group, EncodedRows write, long displacedBytes) {
         WriteBuffer buffer = byGroup.computeIfAbsent(group, _ -> new WriteBuffer(pool));
         inLane(group, write, lane -> {
-            if (write.size() > mostBytesOfOne - buffer.size() || !buffer.append(write)) {
+            if (write.size() > mostBytesOfOne - buffer.size() || !buffer.append(write, displacedBytes)) {
                 drain(group, buffer, lane);
-                lane.batches.write(generations.live().of(group), write);
+                lane.batches.write(generations.live().of(group), write, displacedBytes);
             }
         });
     }
 
     /// Writes to a generation that is not live, and so has no buffer.
     void writeSpare(KeyPrefix prefix, EncodedRows write) {
-        inLane(prefix.group(), write, lane -> lane.batches.write(prefix, write));
+        inLane(prefix.group(), write, lane -> lane.batches.write(prefix, write, 0));
     }
 
     private void inLane(int group, EncodedRows write, Consumer<Lane> task) {
@@ -109,7 +111,7 @@ final class WriteBuffers implements AutoCloseable {
         if (buffer.size() > 0) {
             lane.drained.clear();
             buffer.copyTo(lane.drained);
-            lane.batches.write(generations.live().of(group), lane.drained);
+            lane.batches.write(generations.live().of(group), lane.drained, buffer.displacedBytes());
             buffer.clear();
         }
     }
@@ -147,10 +149,15 @@ final class WriteBuffers implements AutoCloseable {
 
     /// As [Database#get]. The result is right if the prefix is still the live one afterwards.
     byte @Nullable [] get(KeyPrefix prefix, byte[] key, IntUnaryOperator cut) {
-        database.requireOpen();
-        WriteBuffer buffer = byGroup.get(prefix.group());
-        Glimpse found = buffer == null ? null : buffer.find(key);
+        Glimpse found = buffered(prefix.group(), key);
         return found == null ? database.get(prefix, key, cut) : Database.cut(found.row(), cut);
+    }
+
+    /// The last change to a key, unless RocksDB has it.
+    @Nullable
+    Glimpse buffered(int group, byte[] key) {
+        database.requireOpen();
+        return byGroup.get(group) instanceof WriteBuffer buffer ? buffer.find(key) : null;
     }
 
     /// As [Database#glimpse], on the same condition.

@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -158,6 +159,26 @@ class RocksStoreTest {
         while (store.oldestTask() != 0) {
             Thread.onSpinWait();
         }
+    }
+
+    @Test
+    void aReadOfManyRowsIsOnlyAsOldAsItsLatest() {
+        fill(1, "v", 3);
+        while (store.oldestTask() != 0) {
+            Thread.onSpinWait();
+        }
+        List<Long> stamps = new ArrayList<>();
+
+        store.read(1, rows -> {
+                    rows.scan(Table.KEYS, new byte[0], (_, _) -> {
+                        LockSupport.parkNanos(1_000);
+                        return stamps.add(store.oldestTask());
+                    });
+                    return true;
+                })
+                .join();
+
+        assertThat(stamps).hasSize(3).doesNotHaveDuplicates();
     }
 
     @ParameterizedTest

@@ -1,5 +1,6 @@
 package io.landfall.system;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -66,7 +67,8 @@ class SmallDisksTest {
         assertThat(refusal.code()).isEqualTo(Status.Code.FAILED_PRECONDITION);
         assertThat(refusal.isDiskFull()).isTrue();
         assertThat(writes).as("halves of a MiB that were taken").isGreaterThan(DISK_MIB / 5);
-        Await.until("it stays full", () -> isRefused(client) && staysRefused(client));
+        Runnable write = () -> writeOnce(client);
+        Await.until("it stays full", () -> isRefused(write) && staysRefused(write));
         Http http = new Http(nodes.addresses().getFirst());
         String put = """
                 {"id": "late", "parts": [{"collection": "small", "actions": [{"put": {"key": "late", "int": "3"}}]}]}""";
@@ -79,6 +81,44 @@ class SmallDisksTest {
 
         Await.until("writes come back", () -> http.submit(put).code() == 200);
         Await.until("that has landed", () -> client.read("small", "late").getInt() == 3);
+        assertThat(IntStream.range(0, NODES)).allMatch(nodes::isRunning);
+    }
+
+    /// Four collections, so that the room for merging is a quarter of the data.
+    @Test
+    void deletingEverythingNearFullStopsNoNode() throws Exception {
+        LocalCluster nodes = create();
+        for (int node = 0; node < NODES; node++) {
+            mount(nodes.data(node), DISK_MIB);
+        }
+        Landfall client = start(nodes);
+        List<String> names = List.of("a", "b", "c", "d");
+        names.forEach(client::createCollection);
+        byte[] noise = new byte[100_000];
+        random.nextBytes(noise);
+        Runnable write = () -> {
+            String name = "w" + writes++;
+            client.transact(name, tx -> names.forEach(collection -> tx.put(collection, "k/" + name, noise)));
+        };
+        Await.until("it stays full", () -> {
+            while (!isRefused(write)) {
+                assertThat(writes).isLessThan(10 * DISK_MIB);
+            }
+            return staysRefused(write);
+        });
+
+        Http http = new Http(nodes.addresses().getFirst());
+        String delete = names.stream()
+                .map(name -> "{\"collection\": \"" + name + "\", \"deleteRanges\": [{\"prefix\": \"k/\"}]}")
+                .collect(joining(", ", "{\"id\": \"all\", \"parts\": [", "]}"));
+        Await.until("the delete is taken", () -> http.submit(delete).code() == 200);
+
+        Await.until(
+                "every node has saved it",
+                () -> nodes.addresses().stream()
+                        .map(Http::new)
+                        .allMatch(node -> names.stream().allMatch(name -> isEmptyAt(node, name))));
+        assertThat(client.erase("a", List.of("k/"))).isZero();
         assertThat(IntStream.range(0, NODES)).allMatch(nodes::isRunning);
     }
 
@@ -158,9 +198,14 @@ class SmallDisksTest {
         client.transact(name, tx -> IntStream.range(0, 5).forEach(key -> tx.put("large", name + "/" + key, noise)));
     }
 
-    private boolean isRefused(Landfall client) {
+    private static boolean isEmptyAt(Http node, String collection) {
+        Http.Reply page = node.post("/v1/collections/" + collection + "/scan", "{\"local\": true, \"limit\": 1}");
+        return page.code() == 200 && Http.json(page.body()).path("entries").isEmpty();
+    }
+
+    private static boolean isRefused(Runnable write) {
         try {
-            writeOnce(client);
+            write.run();
             return false;
         } catch (LandfallException e) {
             return e.isDiskFull();
@@ -168,10 +213,10 @@ class SmallDisksTest {
     }
 
     /// A flush or a trim may give a little room back after the first refusal.
-    private boolean staysRefused(Landfall client) {
+    private static boolean staysRefused(Runnable write) {
         long end = System.nanoTime() + 8_000_000_000L;
         while (System.nanoTime() < end) {
-            if (!isRefused(client)) {
+            if (!isRefused(write)) {
                 return false;
             }
         }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 
 /// What keys held before one change's puts. The leader logs that with each put, and the history keeps it: a short value
 /// itself, and for any other the revision that wrote it. This class looks those up for a reader.
@@ -93,6 +94,15 @@ final class PriorValues {
         return !wanted.isEmpty();
     }
 
+    void forEachWanted(BiConsumer<Long, Set<Bytes>> visitor) {
+        wanted.forEach((revision, keys) -> visitor.accept(revision, keys.keySet()));
+    }
+
+    /// The change that was read with these, and what has been looked up for it since.
+    Change complete(Change read) {
+        return new Change(read.revision(), read.transaction(), writes, read.reversible() && !endsAnExpiry);
+    }
+
     /// One change may replace gigabytes, so those beyond a page's worth stay unknown.
     void lookUp(History history, SizeLimits sizes) {
         long left = sizes.fullBytes();
@@ -112,11 +122,6 @@ final class PriorValues {
                 }
             }
         }
-    }
-
-    /// Whether any value that it has looked up had an expiry.
-    boolean endsAnExpiry() {
-        return endsAnExpiry;
     }
 
     private void set(int index, Value before) {

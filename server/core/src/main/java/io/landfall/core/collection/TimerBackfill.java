@@ -23,7 +23,7 @@ final class TimerBackfill {
     private boolean isDone;
 
     TimerBackfill(GroupContext context, BooleanSupplier isClosed, boolean isDone) {
-        sweep = new RowSweep(context, isClosed);
+        sweep = RowSweep.growing(context, isClosed);
         this.isDone = isDone;
     }
 

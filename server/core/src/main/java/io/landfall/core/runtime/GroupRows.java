@@ -64,6 +64,15 @@ public interface GroupRows {
     /// A write that depends on the rows as the writes before it left them. It holds up later writes, so keep it short.
     <T> void rewrite(BiFunction<View, Writer, T> writes, Consumer<T> written);
 
+    /// Lets the writes so far leave out the copies that would go below this key of [Table#HISTORY], so that they do
+    /// not wait for room on the disk.
+    default void skipCopiesBelow(byte[] historyKey) {}
+
+    /// Runs one step of a sweep that writes rows again, once the disk can take it. That may be at once.
+    default void whenRewritesFit(Runnable step) {
+        step.run();
+    }
+
     /// Finds a row of [Table#KEYS], or null. May call back at once.
     ///
     /// @param mostBytes a longer row may be cut to this length

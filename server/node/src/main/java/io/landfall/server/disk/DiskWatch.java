@@ -80,6 +80,7 @@ public final class DiskWatch implements Room {
                 budget.floorBytes()
                         + budget.marginBytes()
                         + sharers * budget.space().unflushedBytes(),
+                sharers,
                 level != DiskLevel.ROOMY || copies.waiting() > 0);
         fillRate.add(now, budget.roomBytes());
     }

@@ -43,6 +43,21 @@ public final class StoredRows implements GroupRows {
     }
 
     @Override
+    public void skipCopiesBelow(byte[] historyKey) {
+        store.skipCopiesBelow(group, historyKey);
+    }
+
+    @Override
+    public void whenRewritesFit(Runnable step) {
+        CompletableFuture<Void> room = store.roomToRewrite();
+        if (room.isDone()) {
+            step.run();
+        } else {
+            then(room, loop, _ -> step.run());
+        }
+    }
+
+    @Override
     public void lookUp(Bytes key, int mostBytes, Consumer<byte @Nullable []> found) {
         lookups.add(group, key, mostBytes, found);
     }

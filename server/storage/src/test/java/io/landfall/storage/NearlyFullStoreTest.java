@@ -1,0 +1,223 @@
+package io.landfall.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.storage.Store.Table;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// The store is told that its disk has a size. Nothing enforces that, so each test asks how little was ever left.
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class NearlyFullStoreTest {
+    private static final long MB = 1_000_000;
+    private static final int ROW_BYTES = 100_000;
+    private static final long KEPT_BYTES = 8 * MB;
+
+    @TempDir
+    @SuppressWarnings("NullAway.Init")
+    Path folder;
+
+    @SuppressWarnings("NullAway.Init")
+    private RocksStore store;
+
+    private final AtomicLong leastFree = new AtomicLong(Long.MAX_VALUE);
+    private volatile long diskBytes = 10_000 * MB;
+
+    @BeforeEach
+    void open() {
+        store = RocksStore.open(folder, _ -> {}, 1 << 20, 64 << 20, this::size);
+        store.keepFree(KEPT_BYTES, 1, true);
+    }
+
+    @AfterEach
+    void close() {
+        store.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theRoomForOneRewriteIsEnoughToDisplaceEveryRow(boolean byShortPuts) {
+        List<Integer> groups = IntStream.range(0, 8).boxed().toList();
+        groups.forEach(group -> fill(group, 100));
+        leaveFree(KEPT_BYTES + 23 * MB);
+
+        groups.stream()
+                .map(group -> store.write(group, displacing(100, byShortPuts)))
+                .toList()
+                .forEach(CompletableFuture::join);
+
+        store.flush().join();
+        size();
+        assertThat(leastFree.get()).isPositive();
+        groups.forEach(group -> assertHistoryHas(group, 100));
+    }
+
+    @Test
+    void aWriteThatDoesNotFitWaitsWithItsGroupAloneAndIsNoHungTask() {
+        fill(1, 200);
+        leaveFree(KEPT_BYTES + 5 * MB);
+
+        CompletableFuture<Void> waiting = store.write(1, displacing(200, false));
+        CompletableFuture<Void> behind = store.write(1, rows -> rows.put(Table.KEYS, key(0), key(0)));
+        store.write(5, rows -> rows.put(Table.STATE, key(0), key(0))).join();
+
+        while (store.oldestTask() != 0) {
+            Thread.onSpinWait();
+        }
+        assertThat(List.of(waiting, behind)).noneMatch(CompletableFuture::isDone);
+        assertThat(store.<byte[]>readNow(1, rows -> requireNonNull(rows.get(Table.KEYS, key(0)))))
+                .isEqualTo(value(1, 0));
+        diskBytes += 100 * MB;
+        behind.join();
+        assertThat(waiting).isDone();
+        assertHistoryHas(1, 200);
+        assertThat(store.<byte[]>readNow(1, rows -> requireNonNull(rows.get(Table.KEYS, key(0)))))
+                .isEqualTo(key(0));
+        assertThat(leastFree.get()).isPositive();
+    }
+
+    @Test
+    void writesThatWaitEndOnceTheirCopiesAreNotNeeded() {
+        fill(1, 100);
+        fill(2, 100);
+        leaveFree(KEPT_BYTES);
+        CompletableFuture<Void> first = store.write(1, displacing(100, false));
+        CompletableFuture<Void> second = store.write(2, displacing(50, false));
+        CompletableFuture<Void> third = store.write(2, rows -> {
+            rows.copyToHistory(key(99), key(99));
+            rows.delete(Table.KEYS, key(99));
+        });
+
+        store.skipCopiesBelow(2, new byte[] {-1});
+        CompletableFuture.allOf(second, third).join();
+        store.startImport(2).finish().join();
+
+        diskBytes += 2 * MB;
+        first.join();
+        assertHistoryHas(1, 100);
+    }
+
+    @Test
+    void aDroppedGroupsSpaceComesBackThoughLessIsFreeThanIsKept() {
+        fill(1, 200);
+        fill(5, 10);
+        leaveFree(KEPT_BYTES * 3 / 4);
+
+        store.startImport(1).finish().join();
+        store.reclaim();
+
+        while (size().freeBytes() < 20 * MB) { // Files are deleted in the background.
+            Thread.onSpinWait();
+        }
+    }
+
+    /// A drop deletes a range and then the group, so its rows are counted as dead twice.
+    @Test
+    void aRewriteThatIsLargerThanItSeemedIsGivenUp() {
+        store.keepFree(200 * MB, 1, true);
+        fill(1, 2_000);
+        fill(5, 2_000);
+        leaveFree(55 * MB);
+        store.write(1, rows -> rows.deleteRange(Table.KEYS, new byte[0], new byte[] {-1}))
+                .join();
+        store.startImport(1).finish().join();
+
+        store.reclaim();
+
+        assertThat(leastFree.get()).as("it began").isLessThan(50 * MB);
+        assertThat(leastFree.get()).as("it did not write all that is live").isGreaterThan(-140 * MB);
+        diskBytes += 300 * MB;
+        store.reclaim();
+        while (usedBytes() > 210 * MB) {
+            Thread.onSpinWait();
+        }
+    }
+
+    @Test
+    void aSweepWaitsForRoom() {
+        fill(1, 10);
+        leaveFree(KEPT_BYTES);
+        while (store.space().freeBytes() > KEPT_BYTES + MB) {
+            Thread.onSpinWait();
+        }
+
+        CompletableFuture<Void> room = store.roomToRewrite();
+
+        assertThat(room).isNotDone();
+        diskBytes += 10 * MB;
+        room.join();
+    }
+
+    private DiskSize size() {
+        long free = diskBytes - usedBytes();
+        leastFree.accumulateAndGet(free, Math::min);
+        return new DiskSize(diskBytes, free);
+    }
+
+    private long usedBytes() {
+        return Stream.of(requireNonNull(folder.toFile().listFiles()))
+                .mapToLong(File::length)
+                .sum();
+    }
+
+    private void leaveFree(long bytes) {
+        store.flush().join();
+        diskBytes = usedBytes() + bytes;
+        while (store.space().totalBytes() != diskBytes) {
+            Thread.onSpinWait();
+        }
+    }
+
+    private void fill(int group, int count) {
+        for (int i = 0; i < count; i++) {
+            int row = i;
+            store.write(group, rows -> rows.put(Table.KEYS, key(row), value(group, row)))
+                    .join();
+        }
+    }
+
+    private static Consumer<Store.Writer> displacing(int count, boolean byShortPuts) {
+        return rows -> IntStream.range(0, count).forEach(row -> {
+            rows.copyToHistory(key(row), key(row));
+            if (byShortPuts) {
+                rows.put(Table.KEYS, key(row), new byte[1]);
+            } else {
+                rows.delete(Table.KEYS, key(row));
+            }
+        });
+    }
+
+    private void assertHistoryHas(int group, int count) {
+        for (int i = 0; i < count; i++) {
+            int row = i;
+            assertThat(store.<byte[]>readNow(group, rows -> requireNonNull(rows.get(Table.HISTORY, key(row)))))
+                    .isEqualTo(value(group, row));
+        }
+    }
+
+    private static byte[] key(int row) {
+        return ("row " + row).getBytes(UTF_8);
+    }
+
+    private static byte[] value(int group, int row) {
+        byte[] noise = new byte[ROW_BYTES];
+        new SplittableRandom(10_000L * group + row).nextBytes(noise);
+        return noise;
+    }
+}
