@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -41,24 +42,16 @@ public final class SetAsideFile {
 
     private SetAsideFile() {}
 
-    /// The file gets its name only once it is whole, and never replaces another.
-    static void write(Path folder, int group, byte[] entries, SnapshotPages pages) throws IOException {
+    /// The file gets its name only once it is whole, and never replaces another. Says whether it did.
+    ///
+    /// @param fits is asked before each piece, with its length. If it says no, nothing is kept
+    static boolean write(Path folder, int group, byte[] entries, SnapshotPages pages, IntPredicate fits)
+            throws IOException {
         var ownerOnly = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
         Path draft = Files.createDirectories(folder, ownerOnly).resolve("group-" + group + ".draft");
-        CRC32C checksum = new CRC32C();
-        try (var out = new DataOutputStream(
-                new CheckedOutputStream(new BufferedOutputStream(Files.newOutputStream(draft)), checksum))) {
-            out.writeInt(entries.length);
-            out.write(entries);
-            byte[] page;
-            do {
-                page = pages.next();
-                out.writeInt(page.length);
-                out.write(page);
-            } while (page.length > 0);
-            out.writeInt(MAGIC);
-            out.writeInt(FORMAT);
-            out.writeInt((int) checksum.getValue());
+        if (!fits.test(entries.length) || !fill(draft, entries, pages, fits)) {
+            Files.deleteIfExists(draft);
+            return false;
         }
         sync(draft);
         int number = 1;
@@ -72,6 +65,29 @@ public final class SetAsideFile {
         Files.move(draft, name(folder, group, number), ATOMIC_MOVE);
         sync(folder);
         sync(folder.resolve(".."));
+        return true;
+    }
+
+    private static boolean fill(Path draft, byte[] entries, SnapshotPages pages, IntPredicate fits) throws IOException {
+        CRC32C checksum = new CRC32C();
+        try (var out = new DataOutputStream(
+                new CheckedOutputStream(new BufferedOutputStream(Files.newOutputStream(draft)), checksum))) {
+            out.writeInt(entries.length);
+            out.write(entries);
+            byte[] page;
+            do {
+                page = pages.next();
+                if (!fits.test(page.length)) {
+                    return false;
+                }
+                out.writeInt(page.length);
+                out.write(page);
+            } while (page.length > 0);
+            out.writeInt(MAGIC);
+            out.writeInt(FORMAT);
+            out.writeInt((int) checksum.getValue());
+        }
+        return true;
     }
 
     /// Passes every row to the visitor, and returns the log entries.

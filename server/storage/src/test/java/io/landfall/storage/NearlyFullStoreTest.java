@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.storage.Store.Table;
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +43,7 @@ class NearlyFullStoreTest {
 
     @BeforeEach
     void open() {
-        store = RocksStore.open(folder, _ -> {}, 1 << 20, 64 << 20, this::size);
+        store = RocksStore.open(folder.resolve("state"), _ -> {}, 1 << 20, 64 << 20, this::size);
         store.keepFree(KEPT_BYTES, 1, true);
     }
 
@@ -150,6 +152,28 @@ class NearlyFullStoreTest {
     }
 
     @Test
+    void aCopyIsSetAsideOnlyOnceItFits() throws IOException {
+        fill(1, 200);
+        leaveFree(KEPT_BYTES + 5 * MB);
+
+        CompletableFuture<Void> written = store.setAside(1, new byte[0]);
+
+        while (leastFree.get() > KEPT_BYTES + 3 * MB) {
+            Thread.onSpinWait();
+        }
+        while (size().freeBytes() < KEPT_BYTES + 4 * MB && !written.isDone()) {
+            Thread.onSpinWait();
+        }
+        assertThat(written).isNotDone();
+        diskBytes += 100 * MB;
+        written.join();
+        List<byte[]> keys = new ArrayList<>();
+        var _ = SetAsideFile.read(folder.resolve("set-aside/group-1.1.rows"), (_, key, _) -> keys.add(key));
+        assertThat(keys).hasSize(200);
+        assertThat(leastFree.get()).isPositive();
+    }
+
+    @Test
     void aSweepWaitsForRoom() {
         fill(1, 10);
         leaveFree(KEPT_BYTES);
@@ -172,6 +196,7 @@ class NearlyFullStoreTest {
 
     private long usedBytes() {
         return Stream.of(requireNonNull(folder.toFile().listFiles()))
+                .flatMap(part -> Stream.of(requireNonNull(part.listFiles())))
                 .mapToLong(File::length)
                 .sum();
     }

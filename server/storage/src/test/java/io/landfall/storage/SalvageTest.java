@@ -103,9 +103,14 @@ class SalvageTest {
     @Test
     void aCopyThatWasSetAsideShowsNoRowOnceAnyByteHasChangedOrIsMissing() throws IOException {
         Path folder = root.resolve("aside");
-        SetAsideFile.write(folder, 7, new byte[] {1, 2}, new SnapshotPages((_, _, rows) -> {
-            var _ = rows.test(new byte[3], new byte[5]);
-        }));
+        SetAsideFile.write(
+                folder,
+                7,
+                new byte[] {1, 2},
+                new SnapshotPages((_, _, rows) -> {
+                    var _ = rows.test(new byte[3], new byte[5]);
+                }),
+                _ -> true);
         Path file = folder.resolve("group-7.1.rows");
         byte[] content = Files.readAllBytes(file);
         assertThat(SetAsideFile.read(file, (_, _, _) -> {})).containsExactly(1, 2);
