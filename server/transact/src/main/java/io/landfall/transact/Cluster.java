@@ -2,6 +2,7 @@ package io.landfall.transact;
 
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
+import io.landfall.api.Finish;
 import java.util.function.Consumer;
 
 /// The cluster, as the client whose function ran may use it.
@@ -19,4 +20,12 @@ public interface Cluster {
     default boolean isAwaited() {
         return true;
     }
+
+    /// The request has let go of the rest of its finish.
+    ///
+    /// @param submitBytes the length of the transaction that it is about to submit, or 0
+    default void keepsOnly(Finish rest, int submitBytes) {}
+
+    /// The request begins to wait for other calls.
+    default void waits() {}
 }

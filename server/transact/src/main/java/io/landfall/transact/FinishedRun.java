@@ -3,6 +3,7 @@ package io.landfall.transact;
 import static io.landfall.transact.Steps.codeOf;
 
 import io.grpc.Status;
+import io.landfall.api.Action;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.Declined;
@@ -10,7 +11,9 @@ import io.landfall.api.Failure;
 import io.landfall.api.Fate;
 import io.landfall.api.Finish;
 import io.landfall.api.Outcome;
+import io.landfall.api.Part;
 import io.landfall.api.PartOutcome;
+import io.landfall.api.Put;
 import io.landfall.api.Reason;
 import io.landfall.api.Run;
 import io.landfall.api.Transaction;
@@ -36,7 +39,11 @@ public final class FinishedRun {
     private static final Set<Status.Code> REFUSED_CONTENT =
             EnumSet.of(Status.Code.INVALID_ARGUMENT, Status.Code.NOT_FOUND, Status.Code.PERMISSION_DENIED);
 
+    /// Without what its puts write. A call that waits in the room has only this.
     private final Finish finish;
+    /// The whole transaction, until the first step takes it.
+    private Transaction draft;
+
     private final CallState state;
     private final Steps steps;
     private final NameWalk walk;
@@ -62,14 +69,15 @@ public final class FinishedRun {
     /// @param startNanos when the request arrived, from which its deadline counts
     /// @param client is given the one answer, without a tag
     public FinishedRun(
-            Finish finish,
+            Finish given,
             Cluster cluster,
             Room room,
             Clocks clocks,
             long startNanos,
             long deadlineMillis,
             Consumer<Answer> client) {
-        this.finish = finish;
+        finish = withoutValues(given);
+        draft = given.getTransaction();
         state = checkedState(finish);
         // A build without the room marks any read that had to wait, and submits that run.
         wasTurnedAway = room.mayExist() && wasTurnedAway(finish, state);
@@ -81,6 +89,33 @@ public final class FinishedRun {
         visit = new RoomVisit(room, steps, state, reads, finish);
         reruns = new Reruns(steps, state, walk, visit, finish);
         check = new ReadCheck(steps, state, walk, reruns, reads, finish);
+    }
+
+    private static Finish withoutValues(Finish given) {
+        if (!given.hasTransaction()) {
+            return given;
+        }
+        Transaction.Builder keys = given.getTransaction().toBuilder().clearParts();
+        for (Part part : given.getTransaction().getPartsList()) {
+            Part.Builder bare = part.toBuilder().clearActions();
+            for (Action action : part.getActionsList()) {
+                bare.addActions(
+                        action.hasPut()
+                                ? Action.newBuilder()
+                                        .setPut(Put.newBuilder()
+                                                .setKey(action.getPut().getKey()))
+                                        .build()
+                                : action);
+            }
+            keys.addParts(bare);
+        }
+        return given.toBuilder().setTransaction(keys).build();
+    }
+
+    private Transaction takeDraft() {
+        Transaction taken = draft;
+        draft = Transaction.getDefaultInstance();
+        return taken;
     }
 
     private void answer(Answer answer, Consumer<Answer> client) {
@@ -149,6 +184,7 @@ public final class FinishedRun {
 
     /// @param begun as in the client's [Call]
     public void start(boolean begun) {
+        Transaction drafted = takeDraft();
         switch (finish.getEnding()) {
             case RETURNED -> {
                 if (!submitsFirst(finish)) {
@@ -158,9 +194,9 @@ public final class FinishedRun {
                     check.releaseTurns();
                     reruns.afterTurnedAway();
                 } else if (!walk.isRepair() && visit.wouldJumpALine()) {
-                    submitInItsTurn();
+                    submitInItsTurn(drafted);
                 } else {
-                    submit(begun);
+                    submit(drafted, begun);
                 }
             }
             case NOT_RUN -> {
@@ -193,18 +229,21 @@ public final class FinishedRun {
 
     /// A node that has not heard of the line may submit another copy of this finish. So the function must not run
     /// again as this attempt, or its caller would take the wrong run for the one that landed.
-    private void submitInItsTurn() {
+    private void submitInItsTurn(Transaction drafted) {
         check.releaseTurns();
-        steps.afterReleases(() -> visit.enterToSubmit(() -> submit(true), saturated -> {
+        steps.afterReleases(() -> visit.enterToSubmit(() -> submit(drafted, true), saturated -> {
             walk.mayDecline(); // That copy's submit would be as bad as a late decline.
             reruns.refuse(saturated);
         }));
     }
 
-    private void submit(boolean begun) {
+    private void submit(Transaction drafted, boolean begun) {
         check.releaseTurnsOutside(finish.getTransaction());
         visit.tell(Progress.SUBMITTED);
-        var whole = finish.getTransaction().toBuilder().mergeFrom(header(finish, state, state.sinceMicros));
+        Transaction whole = drafted.toBuilder()
+                .mergeFrom(header(finish, state, state.sinceMicros))
+                .build();
+        steps.keepsOnly(finish, whole.getSerializedSize());
         steps.askWithin(
                 Long.MAX_VALUE, Call.newBuilder().setSubmit(whole).setBegun(begun || hasBegun()), this::onSubmitted);
     }
@@ -216,6 +255,7 @@ public final class FinishedRun {
 
     /// Goes on from the answer to the submit that [#headerOf] described.
     public void onSubmitted(Answer answer) {
+        var _ = takeDraft();
         steps.keepAdviceOf(answer);
         Failure refusal = answer.getFailure();
         if (answer.hasOutcome()) {

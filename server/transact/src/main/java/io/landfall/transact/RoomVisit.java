@@ -97,6 +97,7 @@ final class RoomVisit {
     ///
     /// @param again takes the reads for the next run, whose state is then set
     void enter(Consumer<List<FreshRead>> again, Consumer<Verdict.Saturated> refused) {
+        steps.keepsOnly(finish, 0);
         Room.Visit visit = nextVisit();
         // A quick function runs again if it must wait on, since that tells how much time is left.
         enter(visit, visit.leaseMillis() > SLOW_LEASE_MILLIS, refused, () -> again.accept(List.of()), pass -> {
@@ -138,6 +139,7 @@ final class RoomVisit {
             Runnable withoutPass,
             Consumer<Verdict.Pass> withPass) {
         state.leaveRoom();
+        steps.waits();
         room.enter(visit, verdict -> {
             switch (verdict) {
                 case Verdict.Pass pass -> {

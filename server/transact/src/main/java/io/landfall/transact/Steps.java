@@ -7,6 +7,7 @@ import io.grpc.Status;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.Failure;
+import io.landfall.api.Finish;
 import io.landfall.api.Outcome;
 import io.landfall.api.ReadResponse;
 import java.util.List;
@@ -107,6 +108,16 @@ final class Steps {
                     return ended;
                 })
                 .whenComplete((_, _) -> next.accept(kept));
+    }
+
+    /// See [Cluster#keepsOnly].
+    void keepsOnly(Finish rest, int submitBytes) {
+        cluster.keepsOnly(rest, submitBytes);
+    }
+
+    /// See [Cluster#waits].
+    void waits() {
+        cluster.waits();
     }
 
     long spentMillis() {

@@ -4,6 +4,7 @@ import static io.landfall.simulator.Scene.part;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import com.google.protobuf.util.Timestamps;
 import io.grpc.Status;
 import io.landfall.api.Answer;
@@ -19,11 +20,13 @@ import io.landfall.server.budget.ClientIds;
 import io.landfall.server.budget.Requester;
 import io.landfall.server.calls.ClientAnswer;
 import io.landfall.server.calls.ClientCall;
+import io.landfall.server.calls.Holding;
 import io.landfall.transact.Room;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -182,6 +185,41 @@ class SmallRequestsTest {
         }
 
         assertThat(recorded).containsExactly("ERASE a", "DROP_COLLECTION a");
+    }
+
+    @Test
+    void aSubmitGivesBackItsDecodedFormOnceItIsPlannedAndAReadWithATurnItsPlace() {
+        List<String> given = new ArrayList<>();
+        Holding holding = new Holding() {
+            @Override
+            public void keepsOnly(Message objects, int submitBytes) {
+                given.add("all but " + (objects.getSerializedSize() + submitBytes));
+            }
+
+            @Override
+            public boolean tryToKeepAll() {
+                return true;
+            }
+
+            @Override
+            public void waits() {
+                given.add("place");
+            }
+        };
+        Call.Builder submit = Call.newBuilder();
+        submit.getSubmitBuilder().setId("t").addPartsBuilder().setCollection("a");
+        Call.Builder plain = Call.newBuilder();
+        plain.getReadBuilder().setCollection("a").addKeys("k");
+        Call.Builder inLine = plain.clone();
+        inLine.getReadBuilder().getTurnBuilder().setName("n");
+
+        List<ClientCall> calls = Stream.of(submit, plain, inLine)
+                .map(call -> ClientCall.of(call.build()).with(holding))
+                .toList();
+        host.machine.process().after(0, () -> node.run(tenant, calls, _ -> {}));
+        scene.pass(1);
+
+        assertThat(given).containsExactly("all but " + submit.getSubmit().getSerializedSize(), "place");
     }
 
     private boolean leaveAt(boolean now) {

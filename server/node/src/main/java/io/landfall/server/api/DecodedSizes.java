@@ -21,6 +21,7 @@ import io.landfall.server.calls.ClientAnswer;
 import io.landfall.server.calls.ClientCall;
 import io.landfall.server.common.ApiException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -99,6 +100,18 @@ final class DecodedSizes {
             default -> HEAP_PER_SUBMIT_BYTE;
         };
         return CALL_BYTES + (long) length * heapPerByte;
+    }
+
+    /// What is left of a request that has been planned: these objects, and an encoded transaction of this length.
+    static long ofKept(Message objects, int submitBytes) {
+        byte[] encoded = objects.toByteArray();
+        try {
+            Shape shape = SHAPES.computeIfAbsent(objects.getDescriptorForType(), Shape::new);
+            int fields = countFields(shape, CodedInputStream.newInstance(encoded), 0);
+            return ofRequest(Math.min(fields, MOST_FIELDS), encoded.length) + (HEAP_PER_SUBMIT_BYTE + 1L) * submitBytes;
+        } catch (IOException impossible) {
+            throw new UncheckedIOException(impossible);
+        }
     }
 
     /// Counts the brackets and commas outside strings, which is at least the number of values.

@@ -169,8 +169,8 @@ final class GrpcApi {
                             context,
                             bytes.length,
                             decodedBytes(prototype, bytes),
-                            waited -> methods.invoke(
-                                    method, decode(prototype, bytes), headers, exchange.requester, waited));
+                            (waited, holding) -> methods.invoke(
+                                    method, decode(prototype, bytes), headers, exchange.requester, waited, holding));
                 })
                 .thenApply(found -> Failures.unlessNoRoom(unlessTooLong(found), exchange.call))
                 .thenAcceptAsync(

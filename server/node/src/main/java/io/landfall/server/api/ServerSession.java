@@ -378,9 +378,10 @@ final class ServerSession extends ServerCall.Listener<RawMessage> {
         var _ = admission
                 .runBulk(exchange.requester, thread, calls.length(), decodedBytes, deadlineMillis, () -> {
                     byte[] copy = calls.copy();
-                    return waitedMillis -> {
+                    return (waitedMillis, holding) -> {
                         ClientCall call = ClientCall.decode(copy, 0, copy.length)
-                                .withDeadline((int) Math.max(1, deadlineMillis - waitedMillis));
+                                .withDeadline((int) Math.max(1, deadlineMillis - waitedMillis))
+                                .with(holding);
                         CompletableFuture<Message> ended = new CompletableFuture<>();
                         front.run(List.of(call), answer -> {
                             ended.complete(Empty.getDefaultInstance());

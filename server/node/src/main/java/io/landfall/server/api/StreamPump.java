@@ -5,6 +5,7 @@ import com.linecorp.armeria.common.RequestHeaders;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.Status;
 import io.landfall.api.Failure;
+import io.landfall.server.calls.Holding;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -62,7 +63,13 @@ final class StreamPump {
 
     void follow(StreamPosition feed) {
         if (!exchange.requester.isGone()) {
-            var _ = methods.invoke(feed.method(), feed.request(sizer.mostEntries()), headers, exchange.requester, 0)
+            var _ = methods.invoke(
+                            feed.method(),
+                            feed.request(sizer.mostEntries()),
+                            headers,
+                            exchange.requester,
+                            0,
+                            Holding.NONE)
                     .thenAccept(found -> {
                         Message page = Failures.unlessNoRoom(found, exchange.page);
                         long bytes = DecodedSizes.ofAnswer(found);

@@ -2,6 +2,7 @@ package io.landfall.server.calls;
 
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
+import io.landfall.api.Finish;
 import io.landfall.server.CallRunner;
 import io.landfall.server.budget.MemoryBudget;
 import io.landfall.server.budget.Requester;
@@ -9,7 +10,6 @@ import io.landfall.server.budget.Reservation;
 import io.landfall.transact.Cluster;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 
 /// Runs the steps of one call that stands for several, and holds the charge for what it keeps between them. Close it
 /// when the call is answered.
@@ -17,20 +17,25 @@ public final class StepRunner implements Cluster, AutoCloseable {
     private final CallRunner inner;
     private final Requester requester;
     private final Reservation kept;
-    private final UnaryOperator<ClientCall> marks;
+    private final boolean isFinish;
+    private final Holding holding;
+    private final String traceHeader;
 
     /// @param inner runs calls with the client's rights, answers each once, and never throws
-    /// @param marks is applied to each step
-    public StepRunner(CallRunner inner, MemoryBudget budget, Requester requester, UnaryOperator<ClientCall> marks) {
+    /// @param call nothing of its request is kept
+    public StepRunner(CallRunner inner, MemoryBudget budget, Requester requester, ClientCall call) {
         this.inner = inner;
         this.requester = requester;
-        this.marks = marks;
+        isFinish = call.kind() == Call.RequestCase.TRANSACT;
+        holding = call.holding();
+        traceHeader = call.traceHeader();
         kept = Reservation.forCall(budget, requester.client());
     }
 
     @Override
     public void call(Call step, Consumer<Answer> answered) {
-        inner.run(List.of(marks.apply(ClientCall.of(step))), answer -> answered.accept(answer.message()));
+        ClientCall call = ClientCall.of(step);
+        inner.run(List.of(isFinish ? call.asStepOf(traceHeader) : call), answer -> answered.accept(answer.message()));
     }
 
     @Override
@@ -41,6 +46,16 @@ public final class StepRunner implements Cluster, AutoCloseable {
     @Override
     public boolean isAwaited() {
         return !requester.isGone();
+    }
+
+    @Override
+    public void keepsOnly(Finish rest, int submitBytes) {
+        holding.keepsOnly(rest, submitBytes);
+    }
+
+    @Override
+    public void waits() {
+        holding.waits();
     }
 
     @Override

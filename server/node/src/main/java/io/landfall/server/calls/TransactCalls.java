@@ -2,6 +2,7 @@ package io.landfall.server.calls;
 
 import static java.util.Objects.requireNonNull;
 
+import io.grpc.Status;
 import io.landfall.api.Answer;
 import io.landfall.api.Call.RequestCase;
 import io.landfall.api.Finish;
@@ -101,6 +102,13 @@ public final class TransactCalls {
             answers.accept(commit);
             return;
         }
+        if (!call.holding().tryToKeepAll()) {
+            // Its submit may have had an effect, which RESOURCE_EXHAUSTED would deny.
+            var noRoom = new ApiException(
+                    Status.Code.UNAVAILABLE, "there was no room to go on from its submit; send the same request again");
+            answers.accept(ClientAnswer.failed(call.tag(), noRoom.toFailure()));
+            return;
+        }
         try {
             finished(call, startNanos, answers).onSubmitted(answer.message());
         } catch (ApiException malformed) {
@@ -110,9 +118,8 @@ public final class TransactCalls {
 
     private FinishedRun finished(ClientCall call, long startNanos, Consumer<ClientAnswer> answers) {
         long tag = call.tag();
-        String traceHeader = call.traceHeader();
         Finish finish = call.message().getTransact();
-        StepRunner steps = new StepRunner(inner, budget, requester, step -> step.asStepOf(traceHeader));
+        StepRunner steps = new StepRunner(inner, budget, requester, call);
         FinishedRun run = new FinishedRun(
                 finish,
                 steps,

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 
 /// Turns one client's calls about consumers into ordinary ones, and passes all others on. It stands between the client
 /// and its permissions.
@@ -62,7 +61,7 @@ public final class ConsumerCalls {
     }
 
     private void start(ClientCall call, Consumer<ClientAnswer> answers) {
-        StepRunner runner = new StepRunner(inner, budget, requester, UnaryOperator.identity());
+        StepRunner runner = new StepRunner(inner, budget, requester, call);
         var _ = completedFuture(call.message())
                 .thenCompose(message -> serve(message, runner))
                 .exceptionally(thrown -> Answer.newBuilder().setFailure(Steps.failureOf(thrown)))
