@@ -97,7 +97,7 @@ public final class FinishedRun {
         }
         Transaction.Builder keys = given.getTransaction().toBuilder().clearParts();
         for (Part part : given.getTransaction().getPartsList()) {
-            Part.Builder bare = part.toBuilder().clearActions();
+            Part.Builder bare = part.toBuilder().clearActions().clearReplaced();
             for (Action action : part.getActionsList()) {
                 bare.addActions(
                         action.hasPut()

@@ -28,6 +28,9 @@ import java.util.function.Consumer;
 /// the client had sent it. The usual run is submitted together with its neighbours, and its commit goes back as
 /// it is.
 public final class TransactCalls {
+    /// A key, an ID with all its endings, and two names of groups.
+    private static final int MOST_LOCK_BYTES = 2 << 10;
+
     private final CallRunner inner;
     private final MemoryBudget budget;
     private final Requester requester;
@@ -141,6 +144,9 @@ public final class TransactCalls {
         finish.getReadsList().stream()
                 .flatMap(part -> part.getChecksList().stream())
                 .forEach(read -> NameRules.bound(read.getKeyBytes()));
+        if (finish.getLocked().getSerializedSize() > MOST_LOCK_BYTES) {
+            throw ApiException.invalid("\"locked\" is not one that a node gave; send that unchanged, or leave it out");
+        }
     }
 
     private static ClientAnswer built(Answer answer, long tag) {

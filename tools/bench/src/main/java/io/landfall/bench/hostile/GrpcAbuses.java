@@ -114,6 +114,27 @@ final class GrpcAbuses {
                 new Abuse("unread gRPC streams", 4, this::followWithoutReading));
     }
 
+    /// Those that follow the `.proto` files.
+    List<Abuse> ofEveryCall() {
+        return List.of(
+                new Abuse("every call", 1, held -> flood(held, CallOptions.DEFAULT, true, this::everyCall)),
+                new Abuse("every field", 1, held -> flood(held, CallOptions.DEFAULT, true, this::anyInflatedCall)));
+    }
+
+    private List<Call> examples() {
+        return ExampleCalls.in(target.contended, target.large, target::newId);
+    }
+
+    private byte[] everyCall() {
+        return Calls.newBuilder().addAllCalls(examples()).build().toByteArray();
+    }
+
+    private byte[] anyInflatedCall() {
+        Inflated call = any(
+                examples().stream().flatMap(each -> Inflated.of(each).stream()).toList());
+        return Calls.newBuilder().addCalls(call.call().get()).build().toByteArray();
+    }
+
     /// Sends as fast as the node takes it, whatever the answers say.
     private void flood(Abuse.Held held, CallOptions options, boolean reads, Supplier<byte[]> messages)
             throws InterruptedException {

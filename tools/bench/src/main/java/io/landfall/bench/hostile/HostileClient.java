@@ -1,5 +1,6 @@
 package io.landfall.bench.hostile;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.function.Consumer;
 /// collections of its own, on a cluster without security on this machine.
 ///
 /// It deals its abuses out four at a time. Once all have had their turn, it runs them all together.
+/// Beside each hand it sends every kind of call, and every field past its limit.
 final class HostileClient implements AutoCloseable {
     private static final Duration TURN = Duration.ofSeconds(5);
     private static final int AT_A_TIME = 4;
@@ -24,6 +26,7 @@ final class HostileClient implements AutoCloseable {
 
     private final Target target;
     private final List<Abuse> abuses = new ArrayList<>();
+    private final List<Abuse> constant;
     private final Consumer<String> progress;
     private final Thread dealer;
 
@@ -34,7 +37,9 @@ final class HostileClient implements AutoCloseable {
         HttpAbuses http = new HttpAbuses(target);
         http.setUp();
         abuses.addAll(http.all());
-        abuses.addAll(new GrpcAbuses(target).all());
+        GrpcAbuses grpc = new GrpcAbuses(target);
+        abuses.addAll(grpc.all());
+        constant = grpc.ofEveryCall();
         dealer = Thread.ofPlatform().daemon().name("hostile").unstarted(() -> deal(new Random(seed)));
     }
 
@@ -66,7 +71,7 @@ final class HostileClient implements AutoCloseable {
         progress.accept("hostile client: " + what);
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             try {
-                for (Abuse abuse : hand) {
+                for (Abuse abuse : Iterables.concat(hand, constant)) {
                     for (int i = 0; i < abuse.threads(); i++) {
                         threads.execute(() -> repeat(abuse, threads));
                     }

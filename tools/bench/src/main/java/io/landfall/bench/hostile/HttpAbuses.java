@@ -3,15 +3,22 @@ package io.landfall.bench.hostile;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 
+import com.google.protobuf.Timestamp;
+import io.landfall.api.Call;
+import io.landfall.api.ConsumerPlace;
+import io.landfall.api.LandfallProto;
+import io.landfall.api.StatusRequest;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.net.Socket;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /// Abuses of the HTTP routes, written straight to sockets.
 final class HttpAbuses {
@@ -21,9 +28,15 @@ final class HttpAbuses {
     private static final String LENGTH = "content-length: ";
     private static final String SUBMIT = "POST /v1/transactions";
 
-    /// They change the cluster, so they get only bodies that must be refused.
-    private static final List<String> ADMIN_ROUTES =
-            List.of("form", "replace", "join", "drain", "proceed-without", "resume", "revoke", "retention", "faults");
+    /// Some change the cluster, so they get only bodies that must be refused.
+    private static final List<String> POST_ROUTES = Stream.of(Call.getDescriptor(), StatusRequest.getDescriptor())
+            .flatMap(type -> type.getFile().getServices().stream())
+            .flatMap(service -> service.getMethods().stream())
+            .map(method -> method.getOptions().getExtension(LandfallProto.http).getPost())
+            .filter(path -> !path.isEmpty())
+            .toList();
+
+    private static final int CONSUMERS = 1_000;
 
     private final Target target;
     private final byte[] spaces = bytes(" ".repeat(Target.MOST_REQUEST_BYTES + 1));
@@ -45,7 +58,7 @@ final class HttpAbuses {
 
     /// Makes the collections, and gives them something to read.
     void setUp() throws IOException {
-        for (String collection : List.of(target.large, target.imported, target.contended, target.idle)) {
+        for (String collection : List.of(target.large, target.imported, target.contended, target.idle, target.places)) {
             try (Abuse.Held held = new Abuse.Held()) {
                 ask(held, "PUT /v1/collections/" + collection, NOTHING);
             }
@@ -58,6 +71,20 @@ final class HttpAbuses {
         try (Abuse.Held held = new Abuse.Held()) {
             submit(held, target.imported, largestImport);
         }
+        try (Abuse.Held held = new Abuse.Held()) {
+            submit(held, target.places, bytes(list(CONSUMERS, this::putOfPlace)));
+        }
+    }
+
+    /// That of a consumer which is failing. A few are behind large values.
+    private String putOfPlace(int number) {
+        ConsumerPlace place = ConsumerPlace.newBuilder()
+                .setCollection(number % 100 == 0 ? target.large : target.idle)
+                .setTime(Timestamp.newBuilder().setSeconds(1))
+                .setFailure("f".repeat(500))
+                .build();
+        return "{'put':{'key':'place/%s.c%d','bytes':'%s'}}"
+                .formatted(target.contended, number, Base64.getEncoder().encodeToString(place.toByteArray()));
     }
 
     List<Abuse> all() {
@@ -135,12 +162,8 @@ final class HttpAbuses {
     private String anyRouteWithABody() {
         return switch (random(7)) {
             case 0 -> SUBMIT;
-            case 1 -> "POST /v1/collections/" + target.large + "/read";
-            case 2 -> "POST /v1/collections/" + target.large + "/scan";
-            case 3 -> "POST /v1/transactions/" + target.newId() + "/acknowledge";
-            case 4 -> "POST /v1/transactions/" + target.newId() + "/resolve";
-            case 5 -> "POST /v1/admin/" + any(ADMIN_ROUTES);
-            default -> anyRouteWithoutABody();
+            case 1 -> anyRouteWithoutABody();
+            default -> "POST " + any(POST_ROUTES).replaceAll("\\{\\w+}", target.large);
         };
     }
 

@@ -26,6 +26,8 @@ final class Target {
 
     /// Never written, so that a long poll of it waits.
     final String idle;
+    /// Of its consumers.
+    final String places;
 
     /// Another loopback address than other clients', where there is one, so that nodes see it as another machine.
     final InetSocketAddress source = sourceAddress();
@@ -41,6 +43,7 @@ final class Target {
         imported = prefix + "-imported";
         contended = prefix + "-contended";
         idle = prefix + "-idle";
+        places = contended + ".landfall-consumers";
         nodes = addresses.stream().map(Target::parse).toList();
     }
 
