@@ -46,6 +46,39 @@ class ConsolePartialTest {
     }
 
     @Test
+    void aContextKeepsToThePageAndOnlyWhatCouldBeMisreadIsEscaped() {
+        String word = "\u0645\u064f\u062d\u064e\u0645";
+        answer("booking", 200, """
+                {"id": "booking", "outcome": "PARTIAL", "repairName": "booking~repair", "context": "%s",
+                 "result": "%s\\u0651\\u064e", "actor": "real\\n and typed\\\\u000a"}
+                """.formatted("x".repeat(250), word));
+        tab.open().lookUp("booking");
+        tab.awaitText("h1", "Partial booking");
+
+        assertThat(tab.page().evaluate("document.documentElement.scrollWidth <= innerWidth"))
+                .isEqualTo(true);
+        assertThat(tab.find("#metadata td").nth(1).innerText()).isEqualTo(word + "\\u0651\\u064e");
+        assertThat(tab.find("#metadata td").nth(2).innerText()).isEqualTo("real\\u000a and typed\\u000a");
+        assertThat(tab.find("#metadata td").nth(2).locator(".escape").count()).isOne();
+    }
+
+    @Test
+    void aPartWhoseCollectionWasDroppedQuotesNoNamesake() {
+        tab.page().route("**/v1/collections/carts/read", route -> route.fulfill(
+                new Route.FulfillOptions().setBody("{\"entries\": [{\"key\": \"k\", \"int\": \"5\"}]}")));
+        answer("booking", 200, """
+                {"id": "booking", "outcome": "PARTIAL", "repairName": "booking~repair", "parts": [
+                 {"collection": "carts", "state": "NOT_LANDED", "reason": "OVERTAKEN", "key": "k",
+                  "collectionDropped": true}]}
+                """);
+        tab.open().lookUp("booking");
+
+        tab.awaitText(".part", "This collection has since been dropped");
+        tab.awaitText("#closing", "A repair may not use carts");
+        assertThat(tab.find(".part").innerText()).doesNotContain("That key is now");
+    }
+
+    @Test
     void everyActionIsShownWhole() {
         String text = "x".repeat(300) + "end";
         String deletes = IntStream.range(0, 30)

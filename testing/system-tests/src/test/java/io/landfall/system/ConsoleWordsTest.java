@@ -9,6 +9,7 @@ import io.landfall.api.ScanRequest;
 import io.landfall.client.Draft;
 import io.landfall.client.Expiry;
 import io.landfall.client.Landfall;
+import io.landfall.client.Range;
 import io.landfall.junit.LandfallDev;
 import java.time.Duration;
 import java.util.List;
@@ -112,6 +113,60 @@ class ConsoleWordsTest {
         row.waitFor(new Locator.WaitForOptions()
                 .setState(WaitForSelectorState.DETACHED)
                 .setTimeout(30_000));
+    }
+
+    @Test
+    void aDroppedCollectionGoesAndItsSuccessorHasItsName() {
+        Http node = new Http(dev.address());
+        node.post("/v1/admin/retention", "{\"feed\": \"3600s\"}").ok();
+        for (String call : List.of("PUT carts", "PUT gone", "DELETE carts", "DELETE gone", "PUT carts")) {
+            String[] words = call.split(" ", -1);
+            node.send(words[0], "/v1/collections/" + words[1], "").join().ok();
+        }
+
+        tab.open().find(".heat [data-collection=carts]").waitFor();
+
+        assertThat(tab.find(".heat [data-collection^=carts], .heat [data-collection^=gone]")
+                        .count())
+                .isOne();
+    }
+
+    @Test
+    void anErasedValueLeavesTheOpenPageAndIsNotCalledDeleted() {
+        landfall.submit(new Draft().put("invoices", "customer/17", "a secret").build("signed-up"));
+        tab.open().lookUp("signed-up");
+        tab.awaitText(".part li", "a secret");
+
+        new Http(dev.address())
+                .post("/v1/collections/invoices/erase", "{\"prefixes\": [\"customer/17\"]}")
+                .ok();
+
+        tab.awaitText(".part li", "customer/17 erased");
+        assertThat(tab.find("main").innerText()).doesNotContain("a secret");
+    }
+
+    @Test
+    void anotherAttemptIsNeverShownWithoutAWord() {
+        landfall.submit(new Draft().expect("capacity", "none", 9).build("twice"));
+        landfall.submit(new Draft().deleteRange("capacity", Range.prefix("none/")).build("twice~2"));
+
+        tab.open().lookUp("twice~7");
+        tab.awaitText("#asked", "twice~7 has no outcome");
+        tab.awaitText("h1", "Committed twice~2");
+        tab.awaitText(".part", "or deleted a range that was empty");
+
+        tab.lookUp("twice");
+        tab.awaitText("#asked", "The first attempt, twice, was lost");
+    }
+
+    @Test
+    void aPageWhoseNodeHangsIsDimmedLongBeforeItsCallFails() {
+        tab.open().awaitText("#nodes", "up");
+
+        tab.page().route("**/v1/overview*", _ -> {});
+
+        tab.awaitText("#trouble", "this node is slow to answer");
+        assertThat(tab.find("main.stale").count()).isOne();
     }
 
     private void conflict(String collection, String key) {
