@@ -2,6 +2,7 @@
 
 const TOKEN = 'landfall-token';
 const PATIENCE_MILLIS = 10_000;
+const SLOW_MILLIS = 2_000;
 /** Shorter, so that a node that is waiting for others says so, and is not taken for dead. */
 const NODE_PATIENCE = '8S';
 const forget = document.getElementById('forget');
@@ -15,12 +16,16 @@ export class Failure extends Error {
   }
 }
 
-/** GET, or POST if there is a body. A proxy may serve the node under a prefix, which the path leaves out. */
-export async function call(path, body) {
+/**
+ * GET, or POST if there is a body. A proxy may serve the node under a prefix, which the path leaves out.
+ * `onSlow` is told if the answer is late, while the call goes on waiting for it.
+ */
+export async function call(path, body, onSlow = () => {}) {
   for (;;) {
     await asking;
     const token = sessionStorage.getItem(TOKEN);
     forget.hidden = !token;
+    const late = setTimeout(() => onSlow(new Failure(0, 'this node is slow to answer')), SLOW_MILLIS);
     const response = await fetch(new URL(`..${path}`, import.meta.url), {
       method: body ? 'POST' : 'GET',
       headers: {
@@ -32,7 +37,7 @@ export async function call(path, body) {
       signal: AbortSignal.timeout(PATIENCE_MILLIS),
     }).catch(() => {
       throw new Failure(0, 'this node does not answer; any other node serves the same console');
-    });
+    }).finally(() => clearTimeout(late));
     const answer = await response.json().catch(() => ({message: response.statusText}));
     if (response.ok) return answer;
     if (response.status !== 401) throw new Failure(response.status, answer.message, answer.fate);

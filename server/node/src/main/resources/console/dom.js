@@ -57,8 +57,30 @@ export const plural = (count, noun) => `${number(count)} ${noun}${count === 1 ? 
 const UNSEEN = /(?! )[\p{Cc}\p{Cf}\p{Z}\p{Default_Ignorable_Code_Point}\u2800]/gu;
 const escaped = text => text.replace(/[^]/g, unit => `\\u${unit.charCodeAt(0).toString(16).padStart(4, '0')}`);
 
-/** Text that is not in the usual form of Unicode looks just like other text, which is. */
-const revealed = text => text.replace(text === text.normalize() ? UNSEEN : /[^ -~]/g, escaped);
+/** A letter that is not in the usual form of Unicode looks just like another, which is. Mostly its marks differ. */
+function misleadingIn(letter) {
+  if (letter === letter.normalize()) return UNSEEN;
+  const bare = letter.replace(/\p{M}/gu, '');
+  return bare === bare.normalize() ? new RegExp(`\\p{M}|${UNSEEN.source}`, 'gu') : /[^ -~]/gu;
+}
+
+const LETTERS = new Intl.Segmenter();
+
+/** The text's pieces, of which every second one could be misread. */
+function split(text) {
+  const letters = text === text.normalize() ? [text] : Array.from(LETTERS.segment(text), each => each.segment);
+  const pieces = [''];
+  for (const letter of letters) {
+    const [first, ...rest] = letter.split(new RegExp(`(${misleadingIn(letter).source})`, 'u'));
+    pieces.push(pieces.pop() + first, ...rest);
+  }
+  return pieces;
+}
+
+const revealed = text => split(text).map((piece, i) => (i % 2 ? escaped(piece) : piece)).join('');
+
+/** An escape stands out, so that it differs from the same six characters typed. */
+const marked = text => split(text).map((piece, i) => (i % 2 ? h('span.escape', escaped(piece)) : piece));
 
 export const quoted = text => revealed(JSON.stringify(text));
 
@@ -71,7 +93,7 @@ export const idText = id => (/^[ "(]| {2}| $/.test(id) || revealed(id) !== id ? 
  */
 export function prose(text, ids = []) {
   const id = ids.filter(each => each && text.includes(`'${each}'`)).sort((a, b) => b.length - a.length)[0];
-  if (id === undefined) return h('span.prose', revealed(text));
+  if (id === undefined) return h('span.prose', marked(text));
   return text.split(`'${id}'`).map((rest, i) => [i > 0 && h('code', idText(id)), prose(rest, ids)]);
 }
 

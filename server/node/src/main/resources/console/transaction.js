@@ -27,7 +27,7 @@ const REASONS = {
   EXPIRY_PENDING: key => [key, ' gives something back when it expires, and this write did not say that it cancels that.'],
   TOO_MANY: key => [key, ' held more keys than one transaction may delete.'],
   NO_COLLECTION: () => 'The collection had been dropped.',
-  NO_ACTIONS: () => 'It had only checks, and they passed.',
+  NO_ACTIONS: () => 'It wrote nothing. It had only checks, and they passed, or deleted a range that was empty.',
 };
 
 export function openTransaction(page, id, signal, report) {
@@ -40,13 +40,14 @@ export function openTransaction(page, id, signal, report) {
 
   async function refresh() {
     try {
-      const {asked, fate} = await lookUp(id);
+      const {asked, fate} = await lookUp(id, late => signal.aborted || report(late));
       // A name stands for the attempt that decided it. A later attempt's ID stands for that attempt.
       const outcome = (id === fate?.name || !asked ? fate.outcome : undefined) ?? asked;
       shown = outcome.id;
-      const evidence = await Promise.all((outcome.parts ?? []).map(part => evidenceFor(part, landed)));
+      const evidence = await Promise.all((outcome.parts ?? []).map(part => evidenceFor(outcome.id, part, landed)));
       const repair = outcome.repairName && !outcome.closure && await fateOf(outcome.repairName);
-      view = () => [outcome.id !== fate?.attempt && !outcome.declined && nameVerdict(fate), verdict(outcome, fate), metadata(outcome),
+      view = () => [!outcome.declined && outcome.id !== id && askedFor(id, asked),
+        outcome.id !== fate?.attempt && !outcome.declined && nameVerdict(fate), verdict(outcome, fate), metadata(outcome),
         h('div.row.parts', evidence.map(found => partCard(outcome, found))), closing(outcome, repair, sent),
         attempts(fate)];
     } catch (failure) {
@@ -74,12 +75,12 @@ const pathOf = id => `/v1/transactions/${encodeURIComponent(id)}`;
 const fateOf = name => call(pathOf(name)).then(outcome => outcome.fate, failure => failure.fate);
 
 /** An ID that has no outcome may still belong to a name that another attempt has decided. */
-async function lookUp(id) {
+async function lookUp(id, onSlow) {
   if (id === '.' || id === '..') {
     throw new Failure(400, 'a URL cannot carry this ID; use `landfall outcome` and `landfall partials` instead');
   }
   try {
-    const asked = await call(pathOf(id));
+    const asked = await call(pathOf(id), undefined, onSlow);
     return {asked, fate: asked.fate};
   } catch (failure) {
     if (!failure.fate?.outcome) throw failure;
@@ -87,25 +88,40 @@ async function lookUp(id) {
   }
 }
 
-/** What the collection itself says. The outcome is shown without it if the collection is slow to answer. */
-async function evidenceFor(part, landed) {
+/**
+ * What the collection itself says, which an erasure can change. While the collection is slow to answer, the outcome is
+ * shown with its last answer or none. Another collection of the same name is no evidence.
+ */
+async function evidenceFor(id, part, landed) {
+  if (part.collectionDropped) return {part};
   const path = `/v1/collections/${encodeURIComponent(part.collection)}`;
   const key = `${part.collection}@${part.revision}`;
   const soon = answer => Promise.race([answer.catch(() => null), new Promise(resolve => setTimeout(resolve, 1000))]);
-  if (part.revision && !landed.has(key)) {
+  if (part.revision) {
     const query = `after=${BigInt(part.revision) - 1n}&limit=1&detail=true`;
     await soon(call(`${path}/scan`, {end: '\0', cluster: ''})
       .then(({cluster}) => call(`${path}/changes?${query}&cluster=${encodeURIComponent(cluster)}`))
-      .then(page => landed.set(key, page.changes?.find(change => change.revision === part.revision))));
+      .then(page => landed.set(key, page.changes?.find(
+        change => change.revision === part.revision && change.transaction === id))));
   }
   const now = part.key && !part.inRange && await soon(call(`${path}/read`, {keys: [part.key]}));
-  return {part, writes: landed.get(key)?.writes, entry: now?.entries[0]};
+  return {part, change: landed.get(key), entry: now?.entries[0]};
 }
+
+/** Above the attempt that decided a name, when another was asked for. */
+function askedFor(id, asked) {
+  const named = h('code', idText(id));
+  return h('section', {id: 'asked'}, h('p', asked
+    ? ['The first attempt, ', named, ', was lost', asked.reason && ` (${words(asked.reason)})`]
+    : [named, ' has no outcome'], '. This is the attempt that holds its name.'));
+}
+
+const words = constant => constant?.toLowerCase().replaceAll('_', ' ');
 
 /** Above a lost attempt, so that nobody takes it for the end of its name. */
 function nameVerdict({name, state, attempt} = {}) {
-  const [tone, words] = FATES[state] ?? [];
-  return words && h(`section.verdict.${tone}`, {id: 'fate'}, h('h1', words, ' ', h('span.id', idText(name))),
+  const [tone, title] = FATES[state] ?? [];
+  return title && h(`section.verdict.${tone}`, {id: 'fate'}, h('h1', title, ' ', h('span.id', idText(name))),
     state === 'WITHHELD' ? h('p', 'Another attempt holds this name, in collections that this token may not read. Do not retry it.')
       : h('p', 'That is the fate of the name. See ', transactionLink(state === 'DECLINED' ? name : attempt), '.'));
 }
@@ -143,7 +159,6 @@ function metadata({label, context, result, actor, by}) {
 }
 
 function attempts({attempts = [], unlisted = 0} = {}) {
-  const words = constant => constant?.toLowerCase().replaceAll('_', ' ');
   return attempts.length + unlisted > 1 && h('section', {id: 'attempts'}, h('h2', 'Attempts'),
     table(['Attempt', 'Outcome', 'Why', 'Collections', 'Time'], attempts.map(each =>
       [transactionLink(each.id), words(each.outcome), words(each.reason), each.collections?.join(', '), timeOf(each.time)])),
@@ -152,7 +167,7 @@ function attempts({attempts = [], unlisted = 0} = {}) {
 
 const timeOf = time => new Date(time).toISOString().replace('T', ' ').replace('Z', ' UTC');
 
-function partCard({outcome, reason, parts, withoutRevisions}, {part, writes, entry}) {
+function partCard({outcome, reason, parts, withoutRevisions}, {part, change, entry}) {
   const givenUp = outcome === 'PARTIAL' && part.state === 'UNKNOWN';
   const [tone, state] = givenUp ? ['partial', 'Unknown'] : STATES[part.state];
   const missing = part.state === 'NOT_LANDED';
@@ -171,7 +186,8 @@ function partCard({outcome, reason, parts, withoutRevisions}, {part, writes, ent
     missing && h('p', REASONS[part.reason]?.(key) ?? h('span.quiet', reason === 'UNDONE' ? 'The restored data do not have it.' : unexplained)),
     entry && h('p', 'That key is now ', h('code', valueOf(entry) ?? 'absent'), expiryOf(entry.expiry),
       entry.transaction && [', written by ', transactionLink(entry.transaction), ` at revision ${entry.revision}`], '.'),
-    writes && list('What it wrote', writes.map(write => [write.key, write.deleted ? 'deleted' : holds(write), causeOf(write), expiryOf(write.expiry)])),
+    part.collectionDropped && h('p', 'This collection has since been dropped. One that has its name now is another.'),
+    change?.writes && list('What it wrote', change.writes.map(write => [write.key, written(write, change), causeOf(write), expiryOf(write.expiry)])),
     part.actions && list('What it would have done', part.actions.map(describe)));
 }
 
@@ -187,7 +203,13 @@ function describe({put, add, delete: deletion}) {
   return [add.key, `add ${add.delta ?? 0}${bounds && `, leaving ${bounds}`}`, cancels];
 }
 
-const holds = written => ['= ', h('bdi', {dir: 'ltr'}, valueOf(written))];
+const holds = write => ['= ', h('bdi', {dir: 'ltr'}, valueOf(write))];
+
+/** An erasure leaves a delete that says nothing of its past, as only the deletes of very old changes do. */
+function written(write, {reversible}) {
+  if (!write.deleted) return holds(write);
+  return write.before || reversible ? 'deleted' : 'erased, or else deleted long ago';
+}
 
 /** Of a put, or as a read or a change gives it. */
 function expiryOf({ttl, deadline, onExpiry = [], withheldAdds} = {}) {
@@ -221,7 +243,7 @@ function troubleWith({note, failure}, closure) {
     && h('p.bad', 'Your note was not recorded, since this partial was closed first: ', prose(quoted(note)), '.');
 }
 
-function closing({outcome, parts, closure: lookedUp, repairName}, repair, sent) {
+function closing({outcome, parts = [], closure: lookedUp, repairName}, repair, sent) {
   if (outcome !== 'PARTIAL') return null;
   const closure = lookedUp ?? sent?.closure;
   const refusal = sent && troubleWith(sent, closure);
@@ -235,6 +257,7 @@ function closing({outcome, parts, closure: lookedUp, repairName}, repair, sent) 
     parts.some(part => part.state === 'UNKNOWN')
       ? h('p', 'Do not retry it. It takes no repair, since nobody knows what is missing. Put it right by hand, and then acknowledge it.')
       : [h('p', 'Do not retry it. ', repairAdvice(repairName, repair)),
+        parts.filter(part => part.collectionDropped).map(part => h('p', `A repair may not use ${part.collection}, which has been dropped.`)),
         h('p', 'Or, if it has been dealt with some other way, acknowledge it. That is final, and shuts out any repair.')],
     h('form.bar',
       h('input', {name: 'note', required: '', pattern: '.*\\S.*', maxlength: 256, 'aria-label': 'Note', placeholder: 'Who dealt with it, and how'}),

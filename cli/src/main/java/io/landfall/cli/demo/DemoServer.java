@@ -16,6 +16,8 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
@@ -37,6 +39,8 @@ public final class DemoServer {
             .version(HttpClient.Version.HTTP_1_1)
             .proxy(HttpClient.Builder.NO_PROXY)
             .build();
+
+    private volatile String lastAlive = "";
 
     private DemoServer(HttpServer server, LocalCluster cluster, Narrator narrator) {
         this.server = server;
@@ -104,7 +108,7 @@ public final class DemoServer {
     /// Every call is safe to repeat, so one that a dying node drops goes to the next.
     private void passToANode(HttpExchange exchange) throws IOException {
         byte[] body = exchange.getRequestBody().readAllBytes();
-        for (String node : cluster.addresses()) {
+        for (String node : oneThatAnswersFirst()) {
             HttpRequest.Builder request = HttpRequest.newBuilder(URI.create("http://" + node + pathAndQuery(exchange)))
                     .method(exchange.getRequestMethod(), HttpRequest.BodyPublishers.ofByteArray(body))
                     .timeout(Duration.ofSeconds(20));
@@ -121,6 +125,28 @@ public final class DemoServer {
             return;
         }
         fail(exchange, 503, "no node answers");
+    }
+
+    /// A frozen node takes a connection, and would keep the call until the page has given up.
+    private List<String> oneThatAnswersFirst() {
+        List<String> all = new ArrayList<>(cluster.addresses());
+        Collections.rotate(all, -Math.max(0, all.indexOf(lastAlive)));
+        for (int tried = 0; tried < all.size() && !isAlive(all.getFirst()); tried++) {
+            Collections.rotate(all, -1);
+        }
+        lastAlive = all.getFirst();
+        return all;
+    }
+
+    private boolean isAlive(String node) {
+        HttpRequest probe = HttpRequest.newBuilder(URI.create("http://" + node + "/livez"))
+                .timeout(Duration.ofSeconds(1))
+                .build();
+        try {
+            return nodes.send(probe, HttpResponse.BodyHandlers.discarding()).statusCode() == 200;
+        } catch (IOException | InterruptedException _) {
+            return false;
+        }
     }
 
     private static String pathAndQuery(HttpExchange exchange) {

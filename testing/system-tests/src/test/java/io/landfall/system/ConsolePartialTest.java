@@ -64,8 +64,11 @@ class ConsolePartialTest {
 
     @Test
     void aPartWhoseCollectionWasDroppedQuotesNoNamesake() {
-        tab.page().route("**/v1/collections/carts/read", route -> route.fulfill(
-                new Route.FulfillOptions().setBody("{\"entries\": [{\"key\": \"k\", \"int\": \"5\"}]}")));
+        tab.page()
+                .route(
+                        "**/v1/collections/carts/read",
+                        route -> route.fulfill(new Route.FulfillOptions()
+                                .setBody("{\"entries\": [{\"key\": \"k\", \"int\": \"5\"}]}")));
         answer("booking", 200, """
                 {"id": "booking", "outcome": "PARTIAL", "repairName": "booking~repair", "parts": [
                  {"collection": "carts", "state": "NOT_LANDED", "reason": "OVERTAKEN", "key": "k",

@@ -137,9 +137,7 @@ class ConsoleWordsTest {
         tab.open().lookUp("signed-up");
         tab.awaitText(".part li", "a secret");
 
-        new Http(dev.address())
-                .post("/v1/collections/invoices/erase", "{\"prefixes\": [\"customer/17\"]}")
-                .ok();
+        assertThat(landfall.erase("invoices", List.of("customer/17"))).isOne();
 
         tab.awaitText(".part li", "customer/17 erased");
         assertThat(tab.find("main").innerText()).doesNotContain("a secret");
@@ -148,7 +146,8 @@ class ConsoleWordsTest {
     @Test
     void anotherAttemptIsNeverShownWithoutAWord() {
         landfall.submit(new Draft().expect("capacity", "none", 9).build("twice"));
-        landfall.submit(new Draft().deleteRange("capacity", Range.prefix("none/")).build("twice~2"));
+        landfall.submit(
+                new Draft().deleteRange("capacity", Range.prefix("none/")).build("twice~2"));
 
         tab.open().lookUp("twice~7");
         tab.awaitText("#asked", "twice~7 has no outcome");

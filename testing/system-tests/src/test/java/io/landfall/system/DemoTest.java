@@ -82,6 +82,19 @@ class DemoTest {
                 tab.find("#partials a:text-is('freight-82')").click();
                 tab.awaitText(".part.committed", "invoice/freight-82");
                 tab.awaitText(".part.partial", "is now 0, written by rival-82");
+
+                tab.open().awaitText("#whose", "as seen from node");
+                int frozen =
+                        Integer.parseInt(find("node (\\d)$", tab.find("#whose").innerText()));
+                try (LocalCluster cluster =
+                        LocalCluster.open(Path.of(find("five nodes in (.*)", demo.outputSoFar())))) {
+                    cluster.pause(frozen);
+                    try {
+                        tab.awaitText("#nodes tr", cluster.node(frozen).api() + "no answer");
+                    } finally {
+                        cluster.resume(frozen);
+                    }
+                }
             }
         }
     }
