@@ -2,6 +2,7 @@ package io.landfall.simulator;
 
 import static io.landfall.simulator.Scene.part;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.api.Answer;
 import io.landfall.api.Collection;
@@ -115,6 +116,15 @@ class ConvoyRecoveryTest {
         assertThat(scene.keys(a)).containsExactly("n=2");
         assertThat(waits()).flatMap(Convoys.Wait::getWaitingForList).containsOnly(b);
         assertThat(waits()).flatMap(Convoys.Wait::getStoppedList).isEmpty();
+    }
+
+    /// See "By default, one group without a majority can stop the others" among the known issues.
+    @Test
+    void knownIssueACollectionWithAMajorityWaitsForOneWithout() {
+        stopTheConvoy("split", addTo(a, b));
+        boolean fails = scene.call("read { collection: '" + a + "' keys: 'n' }").hasFailure();
+
+        assertThatThrownBy(() -> assertThat(fails).isFalse()).isInstanceOf(AssertionError.class);
     }
 
     @Test
