@@ -3,18 +3,18 @@ package io.landfall.server.calls;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.Finish;
-import io.landfall.server.CallRunner;
 import io.landfall.server.budget.MemoryBudget;
 import io.landfall.server.budget.Requester;
 import io.landfall.server.budget.Reservation;
 import io.landfall.transact.Cluster;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /// Runs the steps of one call that stands for several, and holds the charge for what it keeps between them. Close it
 /// when the call is answered.
 public final class StepRunner implements Cluster, AutoCloseable {
-    private final CallRunner inner;
+    private final BiConsumer<List<ClientCall>, Consumer<ClientAnswer>> inner;
     private final Requester requester;
     private final Reservation kept;
     private final boolean isFinish;
@@ -23,7 +23,11 @@ public final class StepRunner implements Cluster, AutoCloseable {
 
     /// @param inner runs calls with the client's rights, answers each once, and never throws
     /// @param call nothing of its request is kept
-    public StepRunner(CallRunner inner, MemoryBudget budget, Requester requester, ClientCall call) {
+    public StepRunner(
+            BiConsumer<List<ClientCall>, Consumer<ClientAnswer>> inner,
+            MemoryBudget budget,
+            Requester requester,
+            ClientCall call) {
         this.inner = inner;
         this.requester = requester;
         isFinish = call.kind() == Call.RequestCase.TRANSACT;
@@ -35,7 +39,8 @@ public final class StepRunner implements Cluster, AutoCloseable {
     @Override
     public void call(Call step, Consumer<Answer> answered) {
         ClientCall call = ClientCall.of(step);
-        inner.run(List.of(isFinish ? call.asStepOf(traceHeader) : call), answer -> answered.accept(answer.message()));
+        inner.accept(
+                List.of(isFinish ? call.asStepOf(traceHeader) : call), answer -> answered.accept(answer.message()));
     }
 
     @Override

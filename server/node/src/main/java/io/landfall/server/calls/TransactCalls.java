@@ -7,7 +7,6 @@ import io.landfall.api.Answer;
 import io.landfall.api.Call.RequestCase;
 import io.landfall.api.Finish;
 import io.landfall.api.Transaction;
-import io.landfall.server.CallRunner;
 import io.landfall.server.budget.MemoryBudget;
 import io.landfall.server.budget.Requester;
 import io.landfall.server.common.ApiException;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /// Turns one client's calls of `Transact` into ordinary ones, and passes all others on.
@@ -31,14 +31,19 @@ public final class TransactCalls {
     /// A key, an ID with all its endings, and two names of groups.
     private static final int MOST_LOCK_BYTES = 2 << 10;
 
-    private final CallRunner inner;
+    private final BiConsumer<List<ClientCall>, Consumer<ClientAnswer>> inner;
     private final MemoryBudget budget;
     private final Requester requester;
     private final Room room;
     private final Clocks clocks;
 
     /// @param inner runs calls with the client's rights, answers each once, and never throws
-    public TransactCalls(CallRunner inner, MemoryBudget budget, Requester requester, Room room, Clocks clocks) {
+    public TransactCalls(
+            BiConsumer<List<ClientCall>, Consumer<ClientAnswer>> inner,
+            MemoryBudget budget,
+            Requester requester,
+            Room room,
+            Clocks clocks) {
         this.room = room;
         this.inner = inner;
         this.budget = budget;
@@ -74,12 +79,12 @@ public final class TransactCalls {
             }
         }
         if (!submits.isEmpty()) {
-            inner.run(
+            inner.accept(
                     submits,
                     answer -> onSubmitted(requireNonNull(byTag.remove(answer.tag())), answer, startNanos, answers));
         }
         if (!others.isEmpty()) {
-            inner.run(others, answers);
+            inner.accept(others, answers);
         }
     }
 

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.core.directory.Catalog;
-import io.landfall.server.CallRunner;
 import io.landfall.server.budget.MemoryBudget;
 import io.landfall.server.budget.Requester;
 import io.landfall.server.calls.ClientAnswer;
@@ -16,13 +15,14 @@ import io.landfall.server.common.RequestLimits;
 import io.landfall.transact.Clocks;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /// Turns one client's calls about consumers into ordinary ones, and passes all others on. It stands between the client
 /// and its permissions.
 public final class ConsumerCalls {
-    private final CallRunner inner;
+    private final BiConsumer<List<ClientCall>, Consumer<ClientAnswer>> inner;
     private final MemoryBudget budget;
     private final Requester requester;
     private final Clocks clocks;
@@ -30,7 +30,11 @@ public final class ConsumerCalls {
 
     /// @param inner runs calls with the client's rights, answers each once, and never throws
     public ConsumerCalls(
-            CallRunner inner, MemoryBudget budget, Requester requester, Clocks clocks, Supplier<Catalog> catalog) {
+            BiConsumer<List<ClientCall>, Consumer<ClientAnswer>> inner,
+            MemoryBudget budget,
+            Requester requester,
+            Clocks clocks,
+            Supplier<Catalog> catalog) {
         this.inner = inner;
         this.budget = budget;
         this.requester = requester;
@@ -47,11 +51,11 @@ public final class ConsumerCalls {
         for (int i = 0; i < calls.size(); i++) {
             if (isOwn(calls.get(i))) {
                 calls.stream().filter(ConsumerCalls::isOwn).forEach(call -> start(call, answers));
-                inner.run(calls.stream().filter(call -> !isOwn(call)).toList(), answers);
+                inner.accept(calls.stream().filter(call -> !isOwn(call)).toList(), answers);
                 return;
             }
         }
-        inner.run(calls, answers);
+        inner.accept(calls, answers);
     }
 
     private static boolean isOwn(ClientCall call) {
