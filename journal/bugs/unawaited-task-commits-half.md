@@ -48,7 +48,7 @@ The first three rows are within that machine's noise. The last two are full coll
 A second tester found that the waiting call kept the loop's tasks even after they had ended. A task's result may have another call's `tx`, so that call waited too, and kept more tasks in turn.
 With 20 correct workers whose awaited tasks return such a helper, one careless function made 20 of their calls fail, and halved the rate over 6 s. `_kept_tasks.py` now lets each task go as it ends, and none failed.
 
-**What is left.** A task that the collector ends before the function returns, or on another thread's loop, is missed. Python reports that it was destroyed. Work that never runs, or has already failed, holds nothing. That is a coroutine which was neither awaited nor made a task, or a task that raised before it wrote. Python itself reports both.
+**What is left.** A task that the collector ends before the function returns, or on another thread's loop, is missed. Python reports that it was destroyed. Work that never runs, or has already failed, holds nothing. That is a coroutine which was neither awaited nor made a task, or a task that raised before it wrote. Python itself reports both. Most of this was [mended later](python-commits-dropped-work.md).
 
 ## Node.js and Java
 

@@ -1,15 +1,18 @@
 // The loops of `repairs` and `consume`.
 import { setTimeout as sleep } from "node:timers/promises";
-import { inspect } from "node:util";
+import { inspect, types } from "node:util";
+import { type DescMessage, fromBinary, type MessageShape, toBinary } from "@bufbuild/protobuf";
 import { durationFromMs } from "@bufbuild/protobuf/wkt";
 import { status } from "@grpc/grpc-js";
 import type { Body } from "./attempts.js";
 import {
   type Answer,
   type Change,
+  ChangeSchema,
   type ConsumeResponse,
   type Outcome,
   Outcome_Kind as Kind,
+  OutcomeSchema,
   Reason,
 } from "./gen/landfall/v1/landfall_pb.js";
 import { newCallId, shortened } from "./ledger.js";
@@ -65,7 +68,7 @@ export async function runRepairs(client: Client, byLabel: Map<string, Repair>): 
     const failure = await client
       .transact(partial.repairName, (tx) => {
         tx.atomic();
-        return byLabel.get(partial.label)!(tx, partial);
+        return byLabel.get(partial.label)!(tx, copyOf(OutcomeSchema, partial));
       })
       .then((outcome) => failureOfRepair(partial, outcome), describe);
     if (failure !== undefined && !client.closed.aborted && !ended.signal.aborted) {
@@ -144,9 +147,16 @@ async function handle(tx: Tx, batch: ConsumeResponse, handler: Handler): Promise
     tx.atomic();
     tx.put(batch.placeCollection, batch.placeKey, batch.after);
     for (const change of batch.changes) {
-      await handler(tx, change);
+      if (types.isGeneratorObject(await handler(tx, copyOf(ChangeSchema, change)))) {
+        throw new TypeError("The handler is a generator, which nothing would run.");
+      }
     }
   }
+}
+
+/** A function may change its argument, and may run again. Unlike `clone`, this copies bytes too. */
+function copyOf<Schema extends DescMessage>(schema: Schema, message: MessageShape<Schema>): MessageShape<Schema> {
+  return fromBinary(schema, toBinary(schema, message));
 }
 
 /** Repeats the step through any silence or overload. */

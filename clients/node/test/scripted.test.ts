@@ -1,12 +1,23 @@
 // What only a scripted node brings about at will, and the table of retry cases cannot say.
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { test, type TestContext } from "node:test";
 import { promisify } from "node:util";
-import { create, fromBinary, type JsonObject, toBinary } from "@bufbuild/protobuf";
+import { create, fromBinary, fromJson, type JsonObject, toBinary } from "@bufbuild/protobuf";
 import { Server, ServerCredentials, type ServerDuplexStream, status } from "@grpc/grpc-js";
-import { AnswersSchema, type Call, CallsSchema, Outcome_Kind as Kind } from "../src/gen/landfall/v1/landfall_pb.js";
-import { Landfall, LandfallError, type Tx } from "../src/index.js";
+import {
+  AnswerSchema,
+  AnswersSchema,
+  type Call,
+  CallsSchema,
+  EntrySchema,
+  Outcome_Kind as Kind,
+  OutcomeSchema,
+} from "../src/gen/landfall/v1/landfall_pb.js";
+import { Landfall, LandfallError } from "../src/index.js";
 import { SESSION } from "../src/session.js";
+import { Draft, Tx } from "../src/tx.js";
+import { type Client, runConsumer, runRepairs } from "../src/workers.js";
 import { served } from "./walk.js";
 
 async function clientOf(t: TestContext, script: (request: Call["request"]) => JsonObject): Promise<Landfall> {
@@ -203,4 +214,59 @@ test("a follower asks again when its token runs out during a wait", async (t) =>
     pages++ ? { changes: { revision: 1, changes: [{ revision: 1 }] } } : { failure: { code: status.UNAUTHENTICATED } },
   );
   assert.equal((await landfall.followChanges("c").next()).value.revision, 1n);
+});
+
+test("a follower goes on from an empty page's cursor, and so is told of a drop", async (t) => {
+  const landfall = await clientOf(t, (request): JsonObject => {
+    if (request.case !== "changes" || request.value.cursor) {
+      return { failure: { code: status.OUT_OF_RANGE } };
+    }
+    return { changes: { cluster: "a#1", cursor: "c:0@a.1", changes: request.value.cluster ? [{ revision: 6 }] : [] } };
+  });
+  await assert.rejects(landfall.followChanges("c", "").next(), { code: status.OUT_OF_RANGE });
+});
+
+/** A client whose every transaction runs twice, and which is closed after the first. */
+function runningTwice(answer: JsonObject): Client {
+  const closed = new AbortController();
+  const place = create(EntrySchema, { revision: 1n, value: { case: "bytes", value: new Uint8Array() } });
+  let pages = 0;
+  return {
+    closed: closed.signal,
+    page: async () => {
+      if (pages++ > 0) {
+        await once(closed.signal, "abort");
+        throw new LandfallError(status.UNAVAILABLE, "closed");
+      }
+      return fromJson(AnswerSchema, answer);
+    },
+    transact: async (_, body) => {
+      for (let runs = 0; runs < 2; runs++) {
+        await body(
+          new Tx(
+            new Draft(),
+            async () => place,
+            () => assert.fail("it scans nothing"),
+          ),
+        );
+      }
+      setImmediate(() => closed.abort());
+      return create(OutcomeSchema, { outcome: Kind.COMMITTED });
+    },
+  };
+}
+
+test("each run of a handler or a repair has an argument of its own", async () => {
+  const taken: unknown[] = [];
+  const batch = { consume: { placeKey: "k", changes: [{ writes: [{ bytes: "AQ==" }] }] } };
+  await runConsumer(runningTwice(batch), { name: "n", collection: "c", prefix: "" }, (_, change) => {
+    const bytes = change.writes.pop()?.value.value as Uint8Array;
+    taken.push(bytes[0]);
+    bytes.fill(0);
+  });
+  assert.deepEqual(taken.splice(0), [1, 1]);
+
+  const feed = { partialFeed: { events: [{ partial: { parts: [{ collection: "c" }] } }] } };
+  await runRepairs(runningTwice(feed), new Map([["", (_, partial) => taken.push(partial.parts.pop()?.collection)]]));
+  assert.deepEqual(taken, ["c", "c"]);
 });

@@ -10,6 +10,7 @@ import sys
 import threading
 import traceback
 import unittest
+import warnings
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
@@ -73,6 +74,77 @@ class TasksTest(unittest.IsolatedAsyncioTestCase):
                 await self.assert_fails_beside(
                     lambda tx, after=after: self.addCleanup(asyncio.create_task(take(tx, after)).cancel)
                 )
+
+    async def test_so_does_a_coroutine_that_was_never_awaited_whatever_the_filters_of_warnings(self) -> None:
+        class Lanes:
+            def __init__(self, tx: AsyncTx) -> None:
+                self.tx = tx
+
+            async def take(self) -> None:
+                await take(self.tx)
+
+        def by_closure(tx: AsyncTx) -> object:
+            async def later() -> None:
+                await take(tx)
+
+            return later()
+
+        for begin in (take, lambda tx: Lanes(tx).take(), by_closure):
+            with self.subTest(begin=begin), warnings.catch_warnings():
+                warnings.simplefilter("ignore")
+                await self.assert_fails_beside(begin)
+
+    async def test_but_not_one_without_tx(self) -> None:
+        def book(tx: AsyncTx) -> None:
+            _ = asyncio.sleep(1).cr_code
+            tx.put("c", "order", 1)
+
+        with self.assertWarnsRegex(RuntimeWarning, "never awaited"):
+            await self.landfall.transact("b", book)
+        self.assertEqual(keys_submitted(self.node), ["order"])
+
+    async def test_so_does_a_task_that_is_garbage_before_the_function_returns(self) -> None:
+        async def wait_then_take(tx: AsyncTx) -> None:
+            await asyncio.get_running_loop().create_future()
+            await take(tx)
+
+        async def book(tx: AsyncTx) -> None:
+            asyncio.create_task(wait_then_take(tx))  # noqa: RUF006
+            await asyncio.sleep(0)
+            gc.collect()
+            tx.put("c", "order", 1)
+
+        asyncio.get_running_loop().set_exception_handler(lambda *_: None)
+        with self.assertRaisesRegex(RuntimeError, LEFT_BEHIND):
+            await self.landfall.transact("b", book)
+        self.assertEqual(keys_submitted(self.node), [])
+
+    async def test_so_does_a_task_that_failed_unseen_before_it_wrote(self) -> None:
+        async def fail_to_take(tx: AsyncTx) -> None:
+            tx.put("c", "lane", int("two"))
+
+        asyncio.get_running_loop().set_exception_handler(lambda *_: None)
+        for turns in (0, 3):
+
+            async def book(tx: AsyncTx, turns: int = turns) -> None:
+                asyncio.create_task(fail_to_take(tx))  # noqa: RUF006
+                for _ in range(turns):
+                    await asyncio.sleep(0)
+                tx.put("c", "order", 1)
+
+            with self.subTest(turns=turns), self.assertRaisesRegex(RuntimeError, LEFT_BEHIND):
+                await self.landfall.transact("b", book)
+        self.assertEqual(keys_submitted(self.node), [])
+
+    async def test_the_applications_own_task_factory_still_makes_each_task(self) -> None:
+        factory = mock.Mock(side_effect=lambda loop, work, **options: asyncio.Task(work, loop=loop, **options))
+        asyncio.get_running_loop().set_task_factory(factory)
+        await self.landfall.transact("b", lambda tx: tx.put("c", "order", 1))
+
+        work = asyncio.sleep(0)
+        await asyncio.create_task(work)
+
+        self.assertIs(factory.call_args.args[1], work)
 
     async def test_so_does_a_timer(self) -> None:
         loop = asyncio.get_running_loop()
@@ -244,6 +316,15 @@ class ThreadsTest(unittest.TestCase):
 
         self.assertRaisesRegex(RuntimeError, LEFT_BEHIND, self.landfall.transact, "b", book)
         self.assertEqual(keys_submitted(self.node), [])
+
+    @unittest.expectedFailure
+    def test_known_issue_work_that_failed_unseen_in_a_pool_fails_the_run(self) -> None:
+        def book(tx: Tx) -> None:
+            self.pool.submit(lambda: tx.put("c", "lane", int("two")))
+            self.pool.submit(int).result()
+            tx.put("c", "order", 1)
+
+        self.assertRaisesRegex(RuntimeError, LEFT_BEHIND, self.landfall.transact, "b", book)
 
     def test_work_whose_result_was_taken_lands(self) -> None:
         for _ in range(200):

@@ -11,6 +11,7 @@ import weakref
 from time import monotonic
 from typing import Generic, TypeVar
 
+from landfall._dropped_work import BegunWork
 from landfall._kept_tasks import pending_tasks_kept
 from landfall._run import BaseTx
 from landfall._tracebacks import only_tracebacks_share
@@ -25,10 +26,11 @@ _STEPS = ((0, 1), (0.002, None), (0.01, 2), (0.05, None), (0.2, None), (0.25, No
 
 
 class Holders(Generic[TxT]):
-    __slots__ = ("_before", "tx")
+    __slots__ = ("_before", "begun", "tx")
 
     def __init__(self, tx: TxT) -> None:
         self.tx = tx
+        self.begun = BegunWork(tx._run)
         self._before = 0
 
     def count(self) -> None:
@@ -54,12 +56,18 @@ class Holders(Generic[TxT]):
             )
 
     def _remain(self) -> bool:
+        self.begun.look_at_ended_tasks()
         held = self._count() > self._before
         # In this order, or a thread could use it and let go in between.
         if self.tx._run.used_late:
             raise RuntimeError(
                 "The function's tx was used after it had returned, so nothing was submitted."
                 " Await every task, and join every thread."
+            )
+        if self.begun.was_dropped:
+            raise RuntimeError(
+                "The function began work with its tx that never ran or that failed unseen, so nothing was submitted."
+                " Await every task and every coroutine."
             )
         return held
 

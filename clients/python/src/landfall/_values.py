@@ -75,10 +75,16 @@ class Change(NamedTuple):
         """Of those keys that were put with a ttl. As with `Entry.expiry`, it is no part of the tuple."""
         return getattr(self, "_expiries", {})
 
+    @property
+    def erased_prefix(self) -> str:
+        """If it is not empty, this change marks an erasure of the keys with that prefix. It is no part of the tuple."""
+        return getattr(self, "_erased_prefix", "")
+
 
 class _GivenChange(Change):
     _cursor: str
     _expiries: dict[str, KeyExpiry]
+    _erased_prefix: str
 
     def __repr__(self) -> str:
         return repr(Change(*self))
@@ -109,7 +115,7 @@ def expiry_of(expiry: pb.KeyExpiry) -> KeyExpiry:
 
 def change_of(change: pb.Change, cursor: str) -> Change:
     given = _GivenChange(change.revision, change.transaction, {write.key: value_of(write) for write in change.writes})
-    given._cursor = cursor
+    given._cursor, given._erased_prefix = cursor, change.erased_prefix
     given._expiries = {write.key: expiry_of(write.expiry) for write in change.writes if write.HasField("expiry")}
     return given
 

@@ -1,8 +1,11 @@
 """The loops of `repairs` and `consume`."""
 
+import asyncio
 import logging
+import threading
 from collections import deque
 from collections.abc import Awaitable, Callable, Coroutine, Mapping
+from copy import deepcopy
 from time import monotonic
 from typing import Any, NamedTuple, Protocol
 
@@ -106,12 +109,14 @@ class Repairs:
         self._first_tries = _Pool(client, self._repair)
         self._retries = _Pool(client, self._repair)
         self._pausing: deque[_Try] = deque()
+        self._has_ended = False
         self._call = pb.Call(partial_feed={"only_open": True, "wait": {"seconds": 1}})
 
     async def run(self) -> None:
         try:
             await _until_closed(self._client, self._follow)
         finally:
+            self._has_ended = True
             self._first_tries.end()
             self._retries.end()
 
@@ -137,11 +142,16 @@ class Repairs:
 
         async def function(tx: Any) -> None:
             tx.atomic()
-            await self._client.run(self._by_label[partial.label], tx, partial)
+            # It may take its argument apart, and may run again.
+            await self._client.run(self._by_label[partial.label], tx, Partial(deepcopy(partial.proto)))
 
         try:
             outcome = await self._client.transact(partial.repair_name, function, 0)
-        except Exception as error:
+        except BaseException as error:
+            # Only `run` cancels a worker, and an exit would end no more than a worker's own thread.
+            is_exit = isinstance(error, SystemExit) and threading.current_thread().name == "landfall-repairs"
+            if self._has_ended or not (is_exit or isinstance(error, (Exception, asyncio.CancelledError))):
+                raise
             failure = _in_words(error)
         else:
             if _gave_up(outcome):
@@ -180,7 +190,9 @@ async def consume(client: Client, request: pb.ConsumeRequest, handler: Callable[
             if isinstance(outcome, Committed):
                 return
             request.failure, request.gave_up = outcome.message, _gave_up(outcome)
-        except Exception as error:
+        except (Exception, asyncio.CancelledError) as error:
+            if isinstance(error, asyncio.CancelledError) and _may_be_cancelled():
+                raise
             request.failure = shortened(_in_words(error).encode(errors="replace").decode())
         if not client.nodes.closed:
             _LOG.warning("A batch of the consumer %r did not commit: %r", request.name, request.failure)
@@ -198,7 +210,13 @@ async def consume(client: Client, request: pb.ConsumeRequest, handler: Callable[
     await _until_closed(client, step)
 
 
-def _in_words(error: Exception) -> str:
+def _may_be_cancelled() -> bool:
+    """False if only something that it awaited was. Python 3.10 cannot tell."""
+    task = asyncio._get_running_loop() and asyncio.current_task()
+    return task is not None and getattr(task, "cancelling", lambda: 1)() > 0
+
+
+def _in_words(error: BaseException) -> str:
     """Not its `repr`, which for a refused call has the node's whole answer."""
     return f"{type(error).__name__}: {error}"
 

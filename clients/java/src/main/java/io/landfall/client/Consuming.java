@@ -54,12 +54,13 @@ final class Consuming {
                 request.setGaveUp(outcome instanceof Outcome.Lost lost && lost.gaveUp());
                 failed(outcome.message(), null);
             }
-        } catch (Exception e) {
+        } catch (Throwable e) {
+            // A stack overflow or a failed assertion is this change's failure too, and must be one that can be skipped.
             failed(e.toString(), e);
         }
     }
 
-    private void failed(String why, @Nullable Exception cause) {
+    private void failed(String why, @Nullable Throwable cause) {
         // Through UTF-8, since half a surrogate pair would have the request refused.
         request.setFailure(Ledger.shortened(new String(why.getBytes(UTF_8), UTF_8)));
         if (!landfall.isClosed()) {

@@ -52,6 +52,7 @@ public final class FinishedRun {
     private final ReadCheck check;
     private final RoomVisit visit;
     private final boolean wasTurnedAway;
+    private final boolean mayHaveBeenSubmitted;
 
     /// For a cluster without a waiting room.
     public FinishedRun(
@@ -81,6 +82,8 @@ public final class FinishedRun {
         state = checkedState(finish);
         // A build without the room marks any read that had to wait, and submits that run.
         wasTurnedAway = room.mayExist() && wasTurnedAway(finish, state);
+        mayHaveBeenSubmitted = wasTurnedAway
+                && room.isNew(Integer.toUnsignedLong(finish.getRun().getLeftMillis()));
         steps = new Steps(cluster, clocks, startNanos, deadlineMillis, answer -> answer(answer, client));
         state.sinceMicros = state.sinceMicros(finish.getRun(), clocks.nowMicros() - steps.spentNanos() / 1_000);
         walk = new NameWalk(steps, state, finish);
@@ -190,6 +193,9 @@ public final class FinishedRun {
                 if (!submitsFirst(finish)) {
                     check.releaseTurns();
                     walk.skipLostRepairs(reruns::atOnce);
+                } else if (mayHaveBeenSubmitted) {
+                    check.releaseTurns();
+                    walk.shutOut(reruns::afterTurnedAway);
                 } else if (wasTurnedAway) {
                     check.releaseTurns();
                     reruns.afterTurnedAway();

@@ -24,6 +24,7 @@ import io.landfall.api.PartOutcome;
 import io.landfall.api.Reason;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /// Walks through a name's IDs, `name`, `name~2` and so on, until the ledger has an outcome for the name.
 ///
@@ -75,7 +76,7 @@ final class NameWalk {
                     }
                 });
             } else if (isUnknown(found)) {
-                next.run();
+                unlessAcknowledged(next);
             } else if (codeOf(found.getFailure()) == PERMISSION_DENIED
                     && found.getFailure().hasFate()) {
                 // Only the refusal to show a lost repair comes with a fate.
@@ -85,6 +86,31 @@ final class NameWalk {
                 fail(found.getFailure());
             }
         });
+    }
+
+    /// Otherwise only a submit would learn of that, and a function that throws or gives up makes none. If the partial
+    /// cannot be seen, the repair goes on, and the ledger decides.
+    private void unlessAcknowledged(Runnable next) {
+        String partial = name.substring(0, name.lastIndexOf('~'));
+        steps.ask(begun().setLookup(OutcomeRequest.newBuilder().setId(partial)), found -> {
+            Outcome first = found.getOutcome();
+            Fate fate =
+                    found.hasOutcome() ? first.getFate() : found.getFailure().getFate();
+            if ((fate.hasOutcome() ? fate.getOutcome() : first).getClosure().hasAcknowledged()) {
+                answerClosed("Its partial has been acknowledged.");
+            } else {
+                next.run();
+            }
+        });
+    }
+
+    private void answerClosed(String how) {
+        steps.answer(loss(Reason.PARTIAL_CLOSED).setId(id()).setMessage(how).build());
+    }
+
+    /// Makes sure that no other copy of this request can still land as the present attempt.
+    void shutOut(Runnable next) {
+        resolve(id(), outcome -> onKnown(outcome, next));
     }
 
     /// Either this attempt's outcome is the name's, or another attempt's is, or it moves on to the next attempt.
@@ -167,7 +193,7 @@ final class NameWalk {
     void decline(Declined why, List<PartOutcome> refused, Runnable next) {
         if (isRepair()) {
             // Its partial still needs a repair, so the name must stay open.
-            settle(loss(Reason.DECLINED)
+            settleAs(loss(Reason.DECLINED)
                     .setDeclined(why.toBuilder().clearCollections())
                     .setMessage(why.getNote())
                     .addAllParts(refused));
@@ -247,25 +273,33 @@ final class NameWalk {
         }
     }
 
+    /// The answer is the ledger's outcome of the attempt that is shut out, so that a lookup agrees with it.
     void runOutOfTime(String why) {
-        var loss = loss(Reason.TIMED_OUT).setRetryable(true).setMessage(why);
+        var cause = Outcome.newBuilder().setMessage(why);
         if (state.locked instanceof LockedKey locked) {
-            loss.setLocked(locked)
+            cause.setLocked(locked)
                     .setMessage("Key '" + locked.getKey() + "' of '" + locked.getCollection()
                             + "' stayed locked by the atomic transaction '" + locked.getTransaction() + "'"
                             + (locked.getGroup().isEmpty() ? "." : ", which waits for '" + locked.getGroup() + "'."));
         }
-        settle(loss);
+        settle(shut -> shut.toBuilder().mergeFrom(cause.build()).build());
     }
 
     void loseAsStale(String why) {
-        settle(loss(Reason.STALE).setRetryable(true).setMessage(why));
+        settleAs(loss(Reason.STALE).setRetryable(true).setMessage(why));
     }
 
-    /// Reports a loss that the ledger did not decide, but only after making sure that no earlier call with this
+    /// Such a loss is the call's own, and has no ID: the ledger has another reason for the attempt that is shut out.
+    private void settleAs(Outcome.Builder loss) {
+        settle(_ -> loss.build());
+    }
+
+    /// Reports a loss, but only after making sure that no earlier call with this
     /// name landed or still can: it follows that call's attempts, and shuts out the first one that the ledger
     /// has not seen.
-    private void settle(Outcome.Builder loss) {
+    ///
+    /// @param loss makes the answer, from the outcome of that attempt
+    private void settle(UnaryOperator<Outcome> loss) {
         Runnable again = () -> settle(loss);
         lookUp(id(), found -> {
             if (found.hasOutcome()) {
@@ -281,7 +315,7 @@ final class NameWalk {
                     if (shut.getReason() == Reason.RESOLVED
                             && !isNameHeld(shut)
                             && shut.getFate().getFinalLoss().isEmpty()) {
-                        steps.answer(loss.build());
+                        steps.answer(loss.apply(shut));
                     } else {
                         onKnown(shut, again);
                     }
@@ -301,9 +335,7 @@ final class NameWalk {
         } else if (isRepair() && codeOf(failure) == OUT_OF_RANGE) {
             lookUp(id(), found -> {
                 if (codeOf(found.getFailure()) == OUT_OF_RANGE) {
-                    steps.answer(loss(Reason.PARTIAL_CLOSED)
-                            .setMessage("Its partial has been acknowledged, and has expired.")
-                            .build());
+                    answerClosed("Its partial has been acknowledged, and has expired.");
                 } else {
                     end(failure);
                 }
@@ -359,8 +391,8 @@ final class NameWalk {
         return OutcomeRequest.newBuilder().setId(id).setCallId(callId).setFingerprint(fingerprint);
     }
 
-    private Outcome.Builder loss(Reason reason) {
-        return Outcome.newBuilder().setId(id()).setOutcome(Kind.LOST).setReason(reason);
+    private static Outcome.Builder loss(Reason reason) {
+        return Outcome.newBuilder().setOutcome(Kind.LOST).setReason(reason);
     }
 
     private String id() {

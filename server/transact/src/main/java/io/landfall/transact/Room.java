@@ -83,6 +83,14 @@ public interface Room {
         return exists();
     }
 
+    /// Whether a node may have submitted a run that was marked `contended`, as it did before the cluster had a room,
+    /// while that run's caller is still resending it.
+    ///
+    /// @param resendMillis for how long the caller has said that it will, or 0
+    default boolean isNew(long resendMillis) {
+        return false;
+    }
+
     /// Whether this node has lately heard of any key that others wait for. Another node may know of other keys.
     default boolean hasLines() {
         return false;

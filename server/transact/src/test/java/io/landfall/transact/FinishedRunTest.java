@@ -102,7 +102,7 @@ class FinishedRunTest implements Cluster, Clocks {
     void aRepairThatSkippedItsFirstStepSubmitsNothingYet() {
         kind = Outcome.Kind.KIND_UNSPECIFIED;
         assertThat(answerTo(finish("b~repair")).hasAgain()).isTrue();
-        assertThat(steps).singleElement().matches(Call::hasLookup);
+        assertThat(steps).map(step -> step.getLookup().getId()).containsExactly("b~repair", "b");
     }
 
     @Test

@@ -7,14 +7,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Durations;
+import com.google.protobuf.util.Timestamps;
 import io.grpc.Status;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.ConsumeRequest;
 import io.landfall.api.ConsumeResponse;
 import io.landfall.api.Consumer;
+import io.landfall.api.ConsumerPlace;
 import io.landfall.api.Entry;
 import io.landfall.api.Outcome;
+import io.landfall.api.Put;
 import io.landfall.api.Retention;
 import io.landfall.backup.Backup;
 import io.landfall.backup.BackupFolder;
@@ -311,7 +314,7 @@ class ConsumersTest {
         BackupFolder folder = new BackupFolder(path);
         var _ = Backup.run(scene.access(), folder, false, SILENT, _ -> false);
 
-        try (Scene restored = new Scene()) {
+        try (Scene restored = new Scene(cluster -> cluster.formAs("restored"))) {
             var _ = Restore.run(
                     restored.access(), RestorePlan.choose(folder, new Target.Latest(), SILENT), SILENT, _ -> {});
             restored.pass(5);
@@ -323,6 +326,143 @@ class ConsumersTest {
 
             assertThat(copy.drain()).containsExactly("in/waiting=2");
         }
+    }
+
+    @Test
+    void aRescanAfterARestoreLeavesTheChangesSinceThenToBeGivenAsTheyCame(@TempDir Path path) throws IOException {
+        write("in/gone", 1);
+        dropAndCreate();
+        write("in/done", 1);
+        assertThat(new Copy(scene, 1).drain()).hasSize(1);
+        write("in/waiting", 2);
+        BackupFolder folder = new BackupFolder(path);
+        var _ = Backup.run(scene.access(), folder, false, SILENT, _ -> false);
+
+        try (Scene restored = new Scene(cluster -> cluster.formAs("restored"))) {
+            var _ = Restore.run(
+                    restored.access(), RestorePlan.choose(folder, new Target.Latest(), SILENT), SILENT, _ -> {});
+            restored.pass(5);
+            List<String> later =
+                    List.of(put("in/later", 3, ""), "actions { delete { key: 'in/done' } }", put("in/later", 4, ""));
+            later.forEach(action ->
+                    restored.call("submit { id: 'later-" + later.indexOf(action) + "' " + part("a", action) + " }"));
+
+            assertThat(order(restored, "rescan").hasConsumer()).isTrue();
+
+            assertThat(new Copy(restored, 1).drain())
+                    .containsExactly("in/waiting=2", "in/later=3", "in/done=0", "in/later=4");
+        }
+    }
+
+    @Test
+    void aPlainRescanIsRefusedOnceTheKeysMayHaveComeBackWithNewRevisions() {
+        write("in/done", 1);
+        Copy copy = new Copy(scene, 1);
+        assertThat(copy.drain()).hasSize(1);
+        dropAndCreate();
+        write("in/done", 1);
+
+        assertThat(order(scene, "rescan").getFailure().getMessage()).contains("made anew", "rescan c --all");
+        assertThat(copy.ask().getFailure().getCode()).isEqualTo(Status.Code.OUT_OF_RANGE.value());
+
+        assertThat(order(scene, "rescan_all").hasConsumer()).isTrue();
+        assertThat(copy.drain()).containsExactly("in/done=1");
+        write("in/next", 2);
+        assertThat(order(scene, "rescan").hasConsumer()).isTrue();
+        assertThat(copy.drain()).containsExactly("in/next=2");
+    }
+
+    @Test
+    void alsoIfThatWasBeforeARestore(@TempDir Path path) throws IOException {
+        write("in/done", 1);
+        assertThat(new Copy(scene, 1).drain()).hasSize(1);
+        dropAndCreate();
+        write("in/done", 1);
+        BackupFolder folder = new BackupFolder(path);
+        var _ = Backup.run(scene.access(), folder, false, SILENT, _ -> false);
+
+        try (Scene restored = new Scene(cluster -> cluster.formAs("restored"))) {
+            var _ = Restore.run(
+                    restored.access(), RestorePlan.choose(folder, new Target.Latest(), SILENT), SILENT, _ -> {});
+            restored.pass(5);
+
+            assertThat(order(restored, "rescan").getFailure().getMessage()).contains("made anew");
+        }
+    }
+
+    @Test
+    void andIfThePlaceWasImportedFromAnotherClusterWithItsKeysAlone() {
+        write("in/waiting", 2);
+        assertThat(scene.call("create_collection { name: 'landfall-consumers' }")
+                        .hasFailure())
+                .isFalse();
+        var place = ConsumerPlace.newBuilder()
+                .setCollection("a")
+                .setCursor("a:1@other.1")
+                .setTime(Timestamps.EPOCH);
+        var put = Put.newBuilder().setKey("place/c").setBytes(place.build().toByteString());
+        scene.commit(part("landfall-consumers", "actions { put { " + put + " } }"));
+
+        assertThat(order(scene, "rescan").getFailure().getMessage()).contains("made anew", "rescan c --all");
+    }
+
+    @Test
+    void aRescanThatOutlastsTheRetentionIsNotOvertakenForOthersKeys() {
+        retain(30);
+        IntStream.range(0, 12).forEach(n -> write("in/" + n, n));
+        scene.pass(100);
+        Copy copy = new Copy(scene, 1);
+        copy.request.setLimit(1);
+
+        for (int given = 0; given < 12; given++) {
+            assertThat(copy.commit(copy.nextBatch())).isTrue();
+            write("other", given);
+            scene.pass(10);
+        }
+        write("in/later", 1);
+
+        assertThat(copy.drain()).containsExactly("in/later=1");
+    }
+
+    @Test
+    void aRescanThatIsStuckOnAnotherKeyByNowShowsAndSkipsThatOne() {
+        retain(30);
+        IntStream.range(1, 4).forEach(n -> write("in/" + n, n));
+        scene.pass(100);
+        Copy copy = new Copy(scene, 1);
+        copy.request.setFailure("bad");
+        IntStream.range(0, 4).forEach(_ -> copy.nextBatch());
+        assertThat(listed(scene).getProblem()).contains("in/1");
+
+        scene.commit(part("a", "actions { delete { key: 'in/1' } }"));
+        IntStream.range(0, 3).forEach(_ -> copy.nextBatch());
+
+        assertThat(listed(scene).getProblem()).contains("in/2");
+        assertThat(order(scene, "skip").hasConsumer()).isTrue();
+        assertThat(copy.drain()).containsExactly("in/3=3", "in/1=0");
+    }
+
+    @Test
+    void aSnapshotThatCatchesUpInAnEmptyNamesakeIsOutOfRange() {
+        write("in/1", 1);
+        dropAndCreate();
+
+        var cut = scene.call("cut { collections: 'a' }").getCut().getCollections(0);
+
+        assertThat(scene.call("catch_up { cut { " + cut + " } after: 1 }")
+                        .getFailure()
+                        .getCode())
+                .isEqualTo(Status.Code.OUT_OF_RANGE.value());
+    }
+
+    private void dropAndCreate() {
+        assertThat(scene.call("drop_collection { name: 'a' }").hasFailure()).isFalse();
+        assertThat(scene.call("create_collection { name: 'a' }").hasFailure()).isFalse();
+    }
+
+    private static Answer order(Scene scene, String move) {
+        return scene.call("move_consumer { name: 'c' %s: true revision: %d }"
+                .formatted(move, listed(scene).getRevision()));
     }
 
     @Test

@@ -1,7 +1,6 @@
 package io.landfall.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
@@ -106,13 +105,29 @@ class CopiesOfAFinishTest {
         }
     }
 
-    /// See "A `transact` that spans the finalizing of cluster version 16" among the known issues.
     @Test
-    void knownIssueARunThatAnEarlierBuildMarkedIsRunAgainOnceThereIsARoom() {
-        assertCommitted(answerTo("contended: true", Room.NONE));
+    void aContendedRunThatLandedBeforeTheRoomsVersionIsNotRunAgainAfterIt() {
+        try (Scene upgrade = new Scene(cluster -> cluster.formAt(ClusterVersion.WAITING_ROOM - 1), "invoices")) {
+            Call copy = finish("contended: true");
+            assertThat(upgrade.call(copy.toString()).getOutcome().getOutcome()).isEqualTo(Outcome.Kind.COMMITTED);
+            var finalized =
+                    upgrade.cluster.host(0).nodeService().finalizeUpgrade(FinalizeUpgradeRequest.getDefaultInstance());
+            assertThat(upgrade.world.runUntil(finalized::isDone, Simulation.PATIENCE))
+                    .isTrue();
 
-        Answer copy = answerTo("contended: true", new Crowded(Verdict.Away.LOOK_AGAIN));
-        assertThatThrownBy(() -> assertCommitted(copy)).hasMessageContaining("again {");
+            upgrade.pass(5);
+            upgrade.callThrough(0);
+            Answer answer = upgrade.call(copy.toString());
+
+            assertThat(answer.getOutcome().getOutcome()).as("%s", answer).isEqualTo(Outcome.Kind.COMMITTED);
+            assertThat(answer.getOutcome().getReplay()).isFalse();
+
+            upgrade.pass(301);
+            Call later = copy.toBuilder()
+                    .mergeFrom(Scene.parse("transact { run { name: 'later' } }", Call.class))
+                    .build();
+            assertThat(upgrade.call(later.toString()).getAgain().getAttempt()).isEqualTo(1);
+        }
     }
 
     private void assertCommitted(Answer answer) {

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /// A node's way to the [WaitingRoom]. A visit needs no credits, since it holds nothing while it waits.
 ///
@@ -46,6 +47,8 @@ public final class RoomCalls {
     private final KnownLines lines;
     private volatile boolean isShut;
     private long heardNanos;
+    /// A time by which every node had stopped submitting contended runs, once this node knows of one.
+    private volatile @Nullable Long inForceNanos;
 
     public RoomCalls(List<Gateway> gateways, CatalogCache catalog) {
         gateway = gateways.get(WaitingRoom.SHARD % gateways.size());
@@ -79,6 +82,21 @@ public final class RoomCalls {
             @Override
             public boolean mayExist() {
                 return catalog.pinnedClusterVersion() >= ClusterVersion.WAITING_ROOM;
+            }
+
+            @Override
+            public boolean isNew(long resendMillis) {
+                if (catalog.get().foundingVersion() >= ClusterVersion.WAITING_ROOM) {
+                    return false;
+                }
+                long nowNanos = gateway.loop().nanoTime();
+                if (inForceNanos instanceof Long since) {
+                    return NANOSECONDS.toMillis(nowNanos - since) < RequestLimits.DEADLINE.toMillis() + resendMillis;
+                }
+                if (exists()) {
+                    inForceNanos = nowNanos;
+                }
+                return true;
             }
 
             @Override

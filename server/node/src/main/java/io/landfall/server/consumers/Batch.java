@@ -30,12 +30,35 @@ record Batch(List<Change> changes, ConsumerPlace beyond, int passed) {
     /// @param wait how long to wait, if the collection has no later change
     static CompletableFuture<Batch> after(
             Steps steps, String name, ConsumerPlace place, int most, int page, com.google.protobuf.Duration wait) {
-        Call.Builder call = Call.newBuilder();
         if (place.hasRescan()) {
-            call.setScan(keysAfter(place).setLimit(page));
-        } else {
-            call.setChanges(changesAfter(place).setLimit(page).setWait(wait).setDetail(true));
+            return pastOthersChanges(steps, place)
+                    .thenCompose(now -> from(
+                            steps,
+                            name,
+                            now,
+                            most,
+                            Call.newBuilder().setScan(keysAfter(now).setLimit(page))));
         }
+        return from(
+                steps,
+                name,
+                place,
+                most,
+                Call.newBuilder()
+                        .setChanges(
+                                changesAfter(place).setLimit(page).setWait(wait).setDetail(true)));
+    }
+
+    /// A rescan may outlast the retention. If the changes cannot be read, that is reported once they are needed.
+    private static CompletableFuture<ConsumerPlace> pastOthersChanges(Steps steps, ConsumerPlace place) {
+        return steps.withHalfTheTime()
+                .tryTo(Call.newBuilder().setChanges(changesAfter(place).setLimit(LONGEST_PAGE)))
+                .thenApply(answer ->
+                        ofChanges(answer.getChanges(), 0, place.toBuilder()).beyond());
+    }
+
+    private static CompletableFuture<Batch> from(
+            Steps steps, String name, ConsumerPlace place, int most, Call.Builder call) {
         return steps.tryTo(call).thenApply(answer -> {
             requireNoGap(name, answer);
             ConsumerPlace.Builder beyond = place.toBuilder().clearFailure().setTime(steps.now());
@@ -65,7 +88,8 @@ record Batch(List<Change> changes, ConsumerPlace beyond, int passed) {
         if (Steps.failedWith(Status.Code.OUT_OF_RANGE, page) || Steps.failedWith(Status.Code.DATA_LOSS, page)) {
             String why =
                     "its next changes are gone, by a retention, a restore or a drop, and it skips none by itself; `landfall consumers rescan "
-                            + name + "` gives it the keys that have been written since, as they are now";
+                            + name
+                            + "` gives it the keys that have been written since, as they are now, unless the collection was dropped";
             throw new Steps.Refused(
                     page.getFailure().toBuilder().setMessage(why).build());
         }

@@ -86,7 +86,7 @@ public final class ConsumerCalls {
         Lags lags = new Lags(steps, catalog.get());
         boolean isScrape = requester.equals(Requester.NODE);
         return call.hasMoveConsumer()
-                ? new Move(steps, call.getMoveConsumer())
+                ? new Move(steps, catalog, call.getMoveConsumer())
                         .run()
                         .thenCompose(lags::of)
                         .thenApply(answer::setConsumer)

@@ -1,17 +1,25 @@
 package io.landfall.server.consumers;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.protobuf.util.Durations;
 import com.google.protobuf.util.Timestamps;
 import io.grpc.Status;
 import io.landfall.api.Call;
+import io.landfall.api.ChangeCursor;
 import io.landfall.api.ConsumerPlace;
 import io.landfall.api.MoveConsumerRequest;
+import io.landfall.core.directory.Catalog;
 import io.landfall.server.common.ApiException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /// One [MoveConsumerRequest].
-record Move(Steps steps, MoveConsumerRequest request) {
+record Move(Steps steps, Supplier<Catalog> catalogs, MoveConsumerRequest request) {
     private static final int MOST_CURSOR_BYTES = 8 << 10;
+
+    /// No collection reaches this revision unless a restore or an import has moved it on.
+    private static final long LEAST_JUMP = 1L << 39;
 
     /// Completes with the new place.
     CompletableFuture<Place> run() {
@@ -51,10 +59,13 @@ record Move(Steps steps, MoveConsumerRequest request) {
                 .build();
         if (request.getSkip()) {
             return skip(place);
-        } else if (request.getRescan() || request.getRescanAll()) {
-            ConsumerPlace.Rescan keys =
-                    request.getRescanAll() ? ConsumerPlace.Rescan.getDefaultInstance() : Batch.keysSince(old);
-            return Batch.rescanning(steps, cleared, keys).thenCompose(next -> place.write(steps, next));
+        } else if (request.getRescanAll()) {
+            return Batch.rescanning(steps, cleared, ConsumerPlace.Rescan.getDefaultInstance())
+                    .thenCompose(next -> place.write(steps, next));
+        } else if (request.getRescan()) {
+            return Batch.rescanning(steps, cleared, Batch.keysSince(old))
+                    .thenCompose(now -> rescanFrom(old, now))
+                    .thenCompose(next -> place.write(steps, next));
         } else if (!request.getCursor().isEmpty()) {
             ConsumerPlace next =
                     cleared.toBuilder().setCursor(request.getCursor()).build();
@@ -63,6 +74,59 @@ record Move(Steps steps, MoveConsumerRequest request) {
                     .thenCompose(_ -> place.write(steps, next));
         }
         throw ApiException.invalid("say how to move it: skip, rescan, rescanAll, cursor, remove or report");
+    }
+
+    /// A rescan goes by revisions, so it needs the very collection that the place is from, or a restore of it. After a
+    /// restore it covers only what came before, since the changes from then on are kept, with their deletes.
+    ///
+    /// @param now the rescan up to the collection's present revision
+    private CompletableFuture<ConsumerPlace> rescanFrom(ConsumerPlace old, ConsumerPlace now) {
+        ChangeCursor place = Batch.positionOf(old);
+        ChangeCursor present = Batch.positionOf(now);
+        boolean isSameCluster = place.cluster().equals(present.cluster());
+        // Taken after the scan, so it knows the collection that answered.
+        Catalog catalog = catalogs.get();
+        Catalog.Group group = catalog.collection(old.getCollection());
+        if (group == null) {
+            throw refusal("its collection has been dropped");
+        }
+        if (!(isSameCluster ? place.revision() >= firstRevision(catalog, group) : isRestoreOf(place, catalog, group))) {
+            throw refusal(
+                    "its collection has been made anew since its place, by a drop or an import, so no revision tells"
+                            + " which keys it has dealt with. Delete any such keys that were brought back, and then give it every"
+                            + " key with `landfall consumers rescan " + request.getName() + " --all`");
+        }
+        if (isSameCluster) {
+            return completedFuture(now);
+        }
+        String reached = new ChangeCursor(group.name(), place.revision(), present.cluster()).toString();
+        ConsumerPlace.Builder next = now.toBuilder().setCursor(reached);
+        return steps.tryTo(Call.newBuilder()
+                        .setChanges(Batch.changesAfter(next.build()).setLimit(1)))
+                .thenApply(answer -> {
+                    long gone = answer.getFailure().getPrunedThrough();
+                    if (gone == 0) {
+                        var _ = Steps.unlessFailed(answer);
+                        return next.build();
+                    }
+                    return next.setCursor(new ChangeCursor(group.name(), gone, present.cluster()).toString())
+                            .build();
+                });
+    }
+
+    private static long firstRevision(Catalog catalog, Catalog.Group group) {
+        return Math.max(catalog.firstRevision(group.name()), catalog.firstRevision(group.id()));
+    }
+
+    /// A restore adds one jump to the revisions of all collections, also to where a dropped one ended. The catalog has
+    /// only the sum of the jumps so far, so it cannot tell about a reused name if the place already includes some.
+    private static boolean isRestoreOf(ChangeCursor place, Catalog catalog, Catalog.Group group) {
+        if (!catalog.wasRestored() || catalog.firstRevision(group.id()) != 0) {
+            return false;
+        }
+        long jumps = catalog.firstRevision(catalog.groups().size());
+        return !catalog.reusesAName(group)
+                || (place.revision() < LEAST_JUMP && place.revision() + jumps >= catalog.firstRevision(group.name()));
     }
 
     /// Only a change that has been seen to fail, so that an order which comes too late costs no good one.

@@ -146,8 +146,8 @@ final class NextBatch {
         }
         state.failures++;
         var answer = pause(Math.min(LONGEST_PAUSE_MICROS, FIRST_PAUSE_MICROS << Math.min(state.failures - 1, 10)));
-        // Written once, since each write makes the batch of any other copy stale.
-        if (state.failures < FAILURES_UNTIL_SHOWN || !place.value().getFailure().isEmpty()) {
+        // Written once for each change, since each write makes the batch of any other copy stale.
+        if (state.failures < FAILURES_UNTIL_SHOWN || place.value().getFailure().startsWith(change + ": ")) {
             return completedFuture(answer);
         }
         ConsumerPlace failing = passedBy(place).setFailure(change + ": " + why).build();

@@ -10,6 +10,7 @@ import io.landfall.api.Put;
 import io.landfall.api.ReadRequest;
 import io.landfall.api.Transaction;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RequestLimitsTest {
@@ -52,6 +53,23 @@ class RequestLimitsTest {
         assertThat(accepts(twoChecks)).isFalse();
         part.addActionsBuilder().getDeleteBuilder().setKey("other");
         assertThat(accepts(transaction)).isFalse();
+    }
+
+    @Test
+    void noClientMayUseTheNameOfALapse() {
+        Transaction.Builder transaction = Transaction.newBuilder();
+        transaction
+                .addPartsBuilder()
+                .setCollection("a")
+                .addActionsBuilder()
+                .getDeleteBuilder()
+                .setKey("k");
+        String uuid = "01900000-0000-7005-9000-008000004000";
+
+        assertThat(List.of("expiry-" + uuid, "expiry-timed-" + uuid, "expiry-" + uuid + "~2"))
+                .noneMatch(id -> accepts(transaction.setId(id)));
+        assertThat(List.of("expiry-of-a-card", "expiry-of-" + uuid, uuid))
+                .allMatch(id -> accepts(transaction.setId(id)));
     }
 
     private static boolean accepts(Transaction.Builder transaction) {
