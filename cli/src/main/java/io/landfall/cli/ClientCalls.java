@@ -61,7 +61,12 @@ record ClientCalls(Landfall landfall) implements ClusterCalls {
         try {
             return call.get();
         } catch (LandfallException e) {
-            throw Refusal.CODES.contains(e.code()) ? new Refusal(e.code(), String.valueOf(e.getMessage())) : e;
+            throw Refusal.CODES.contains(e.code())
+                    ? new Refusal(
+                            e.code(),
+                            String.valueOf(e.getMessage()),
+                            e.prunedThrough().orElse(0))
+                    : e;
         }
     }
 }

@@ -31,7 +31,7 @@ final class ExportedConvoys {
     private final List<ExportFile> files;
     private final HeldVerdicts verdicts;
     private final Map<Place, Verdict> witnessed = new HashMap<>();
-    private final ExportedDrops drops = new ExportedDrops();
+    private final ExportedDrops drops;
     private final Function<String, Verdict> choice;
 
     /// @param proof which has considered all the files
@@ -39,7 +39,7 @@ final class ExportedConvoys {
     ExportedConvoys(List<ExportFile> files, ExportProof proof, Function<String, Verdict> choice) throws IOException {
         this.files = files;
         this.choice = choice;
-        files.forEach(drops::consider);
+        drops = new ExportedDrops(files);
         verdicts = new HeldVerdicts(files.stream().map(ExportFile::underWay).toList(), proof::covers);
         List<HeldBlock> doubted = files.stream().flatMap(this::inDoubt).toList();
         int shards = files.stream()

@@ -1,12 +1,12 @@
 package io.landfall.cli;
 
-import com.google.common.collect.SetMultimap;
-import com.google.common.collect.TreeMultimap;
 import io.landfall.api.BackupCatalog;
 import io.landfall.api.BackupCollection;
+import io.landfall.core.directory.Namesakes;
 import io.landfall.server.process.UnderWay;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
@@ -17,19 +17,28 @@ final class ExportedDrops {
     /// By group, with the name and the last revision as far as the files have them.
     private final Map<Integer, BackupCollection> dropped = new TreeMap<>();
 
-    private final SetMultimap<String, Integer> groupsByName = TreeMultimap.create();
+    private final Namesakes namesakes = new Namesakes();
     private final Map<Integer, ExportFile> lastCopies = new TreeMap<>();
 
-    void consider(ExportFile file) {
+    ExportedDrops(List<ExportFile> files) {
+        files.forEach(this::consider);
+        // A name passes to another collection only after a drop.
+        for (String name : namesakes.names()) {
+            namesakes.former(name).forEach(group -> add(group, name, 0));
+        }
+    }
+
+    private void consider(ExportFile file) {
         file.facts(UnderWay.Directory.class).forEach(directory -> consider(directory.catalog()));
-        file.facts(UnderWay.Target.class).forEach(target -> name(target.group(), target.name()));
+        file.facts(UnderWay.Target.class).forEach(target -> namesakes.add(target.group(), target.name()));
         if (file.origin().collection().equals(ExportFile.LEDGER)
                 || file.underWay().isEmpty()) {
             return;
         }
-        name(file.group(), file.origin().collection());
+        namesakes.add(file.group(), file.origin().collection());
         file.facts(UnderWay.Dropped.class).forEach(drop -> {
             add(file.group(), file.origin().collection(), drop.revision());
+            namesakes.addDrop(file.group(), drop.revision());
             if (drop.reached()) {
                 lastCopies.merge(file.group(), file, BinaryOperator.maxBy(ExportFile.BY_LOG_END));
             }
@@ -42,15 +51,8 @@ final class ExportedDrops {
             group++;
             if (collection.hasDroppedAt()) {
                 add(group, collection.getName(), collection.getDroppedAt());
+                namesakes.addDrop(group, collection.getDroppedAt());
             }
-        }
-    }
-
-    /// A name passes to a later group only after a drop.
-    private void name(int group, String name) {
-        if (groupsByName.put(name, group)) {
-            int last = Collections.max(groupsByName.get(name));
-            groupsByName.get(name).stream().filter(each -> each < last).forEach(each -> add(each, name, 0));
         }
     }
 

@@ -91,7 +91,10 @@ final class SimulatedUndoCalls implements ClusterCalls {
 
     private static Answer granted(Answer answer) {
         if (Refusal.CODES.contains(codeOf(answer))) {
-            throw new Refusal(codeOf(answer), answer.getFailure().getMessage());
+            throw new Refusal(
+                    codeOf(answer),
+                    answer.getFailure().getMessage(),
+                    answer.getFailure().getPrunedThrough());
         } else if (answer.hasFailure()) {
             throw new AssertionError(answer);
         }

@@ -362,6 +362,61 @@ class UndoTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCopyIsInDoubtOnceALaterCollectionOfThatNameIsDroppedToo(boolean isUsedAgain, @TempDir Path folder)
+            throws IOException {
+        commit("before", a(put("shipper/17", "private")));
+        Target cut = new Target.AtCut(scene.backUp(folder));
+        scene.call("drop_collection { name: 'a' }");
+        scene.backUp(folder);
+        scene.access.create("a");
+        commit("brought-back", a(put("shipper/17", "private")));
+        scene.erase("a", "shipper/");
+        scene.call("drop_collection { name: 'a' }");
+        if (isUsedAgain) {
+            scene.access.create("a");
+        }
+
+        assertThat(atCut(folder, cut, "a").doubt()).isPresent();
+    }
+
+    @Test
+    void aCopyIsInDoubtOnceTheClusterHasGoneBackToOldDisks(@TempDir Path folder) throws IOException {
+        commit("before", a(put("shipper/17", "private")));
+        Target cut = new Target.AtCut(scene.backUp(folder));
+        var disks = scene.copyDisks();
+        IntStream.range(0, 3).forEach(i -> commit("forgotten-" + i, a(add("n", 1))));
+        scene.backUp(folder);
+        scene.returnTo(disks);
+        scene.erase("a", "shipper/");
+        IntStream.range(0, 3).forEach(i -> commit("later-" + i, a(add("n", 1))));
+
+        assertThat(atCut(folder, cut, "a").doubt().orElseThrow()).contains("old copies");
+    }
+
+    @Test
+    void aCollectionThatARestoreBroughtBackCanBeCopied(@TempDir Path first, @TempDir Path second) throws IOException {
+        commit("before", a(put("kept", "x"), put("shipper/17", "private")));
+        Target beforeTheDrop = new Target.AtCut(scene.backUp(first));
+        scene.call("drop_collection { name: 'a' }");
+        scene.access.create("a");
+        scene.backUp(first);
+        scene.close();
+        scene = new BackupScene(2);
+        scene.restore(first, beforeTheDrop);
+        calls = new SimulatedUndoCalls(scene.world, scene.access);
+        Target cut = new Target.AtCut(scene.backUp(second));
+        scene.erase("a", "shipper/");
+        assertThat(copy(second, cut, "a")).containsOnlyKeys("kept");
+
+        scene.call("drop_collection { name: 'a' }");
+        scene.backUp(second);
+        assertThat(copy(second, cut, "a")).containsOnlyKeys("kept");
+        scene.access.create("a");
+        assertThat(copy(second, cut, "a")).containsOnlyKeys("kept");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"pruned", "dropped", "another cluster", "before cluster version 16"})
     void aCopySaysWhenNothingCanTellWhatWasErased(String why, @TempDir Path folder) throws IOException {
         if (why.startsWith("before")) {

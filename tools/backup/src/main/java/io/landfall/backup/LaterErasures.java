@@ -33,11 +33,15 @@ final class LaterErasures {
     private final boolean isSameCluster;
     private final List<Erasure> found = new ArrayList<>();
 
-    /// The revision that has been read, or 0 before the first change of a collection.
+    /// The revision that has been read. A collection starts above all that had its name before, so the cluster refuses
+    /// to go on from here in any but the one that is being read.
     private long reached;
 
-    /// Whether the last collection that is known to have had the name was dropped.
-    private boolean nameMayBeFree;
+    /// The revision of the drop of the last collection that is known to have had the name, or 0 if that is live.
+    private long droppedAt;
+
+    /// The last change that the backup has of that collection.
+    private io.landfall.core.model.@Nullable Change lastCopied;
 
     private @Nullable String doubt;
 
@@ -54,10 +58,19 @@ final class LaterErasures {
         } else if (chain.manifest.catalog.getClusterVersion() < ClusterVersion.UNDO) {
             doubt = chain + " is from before cluster version " + ClusterVersion.UNDO;
         }
-        latest.collections()
-                .filter(each ->
-                        each >= group && latest.collection(each).getName().equals(name))
-                .forEachOrdered(each -> readBackup(each, latest.collection(each)));
+        List<Integer> namesakes = latest.namesakesOf(group);
+        for (int each : namesakes.subList(namesakes.indexOf(group), namesakes.size())) {
+            readBackup(each, latest.collection(each));
+        }
+        if (droppedAt > 0) {
+            reached = 1
+                    + namesakes.stream()
+                            .mapToLong(each -> Manifest.lastRevision(latest.collection(each)))
+                            .max()
+                            .orElseThrow();
+        } else if (isSameCluster && lastCopied != null) {
+            requireInTheCluster(lastCopied.revision(), lastCopied.transaction());
+        }
         catchUp();
     }
 
@@ -78,7 +91,8 @@ final class LaterErasures {
 
     private void readBackup(int collection, BackupCollection described) {
         reached = contents.wholeThrough(collection);
-        nameMayBeFree = false;
+        droppedAt = 0;
+        lastCopied = null;
         for (Extent extent : contents.extents) {
             extent.chain()
                     .read(
@@ -90,15 +104,37 @@ final class LaterErasures {
             if (reached < described.getDroppedAt() - 1) {
                 lacks(DROPPED);
             }
-            reached = 0;
-            nameMayBeFree = true;
+            droppedAt = described.getDroppedAt();
         }
+    }
+
+    /// A cluster that has gone back to old disks gives its revisions out again.
+    private void requireInTheCluster(long revision, Bytes transaction) {
+        try {
+            if (changesAfter(revision - 1, 1).getChangesList().stream()
+                    .noneMatch(change -> Bytes.of(change.getTransaction()).equals(transaction))) {
+                lacks("the cluster has gone back to old copies of its disks");
+            }
+        } catch (Refusal _) {
+            // Reading on from that revision shows whether anything after it is gone too.
+        }
+    }
+
+    private ChangesResponse changesAfter(long revision, int limit) {
+        return cluster.changes(ChangesRequest.newBuilder()
+                .setCollection(name)
+                .setCluster(contents.catalog().getCluster())
+                .setAfter(revision)
+                .setLimit(limit)
+                .setFollowing(true)
+                .build());
     }
 
     private void read(Frame frame, byte[] records) {
         readCluster(frame.after());
         for (Decoder in = new Decoder(records); in.hasMore(); ) {
             var change = CollectionRecords.readChange(in);
+            lastCopied = change;
             ErasureMark.prefixOf(change).ifPresent(prefix -> found.add(new Erasure(group, prefix, change.revision())));
         }
         reached = Math.max(reached, frame.reached());
@@ -107,14 +143,8 @@ final class LaterErasures {
     private void readCluster(long through) {
         try {
             for (long end = through; isSameCluster && reached < end; ) {
-                ChangesResponse page = cluster.changes(ChangesRequest.newBuilder()
-                        .setCollection(name)
-                        .setCluster(contents.catalog().getCluster())
-                        .setAfter(reached)
-                        .setLimit(Math.clamp(end - reached, 1, PAGE))
-                        .setFollowing(true)
-                        .build());
-                nameMayBeFree = false;
+                ChangesResponse page = changesAfter(reached, Math.clamp(end - reached, 1, PAGE));
+                droppedAt = 0;
                 end = end == NOW ? page.getRevision() : end;
                 if (page.getChangesCount() == 0) {
                     if (through != NOW) {
@@ -127,8 +157,12 @@ final class LaterErasures {
         } catch (Refusal refusal) {
             if (!refusal.isNotFound()) {
                 lacks("the cluster says: " + refusal.getMessage());
-            } else if (!nameMayBeFree) {
+            } else if (droppedAt == 0) {
                 lacks(DROPPED);
+            } else if (refusal.prunedThrough() == 0) {
+                lacks("a node of an earlier release cannot tell whether its name has been used again");
+            } else if (refusal.prunedThrough() != droppedAt) {
+                lacks("a later collection of that name has been dropped too");
             }
         }
     }

@@ -16,14 +16,20 @@ public final class Refusal extends RuntimeException {
             Status.Code.DATA_LOSS);
 
     private final Status.Code code;
+    private final long prunedThrough;
 
     public Refusal(String why) {
         this(Status.Code.FAILED_PRECONDITION, why);
     }
 
     public Refusal(Status.Code code, String why) {
+        this(code, why, 0);
+    }
+
+    public Refusal(Status.Code code, String why, long prunedThrough) {
         super(why, null, false, false);
         this.code = code;
+        this.prunedThrough = prunedThrough;
     }
 
     public boolean isNotFound() {
@@ -32,5 +38,10 @@ public final class Refusal extends RuntimeException {
 
     String why() {
         return String.valueOf(getMessage());
+    }
+
+    /// The last revision of the changes that are gone, by a retention or a drop. 0 if the cluster did not say.
+    public long prunedThrough() {
+        return prunedThrough;
     }
 }
