@@ -25,7 +25,7 @@ final class BackupProgress implements Reporter {
 
     @Override
     public void say(String sentence) {
-        System.err.println(sentence);
+        System.err.println(Words.printable(sentence));
     }
 
     @Override

@@ -239,7 +239,7 @@ class ErasedBackupTest {
         return scene.call("lookup { id: '" + id + "' }").toString();
     }
 
-    private static void erase(Scene scene) {
+    static void erase(Scene scene) {
         String cursor = "";
         for (int tries = 0; tries < 300; tries++) {
             Answer answer = eraseStep(scene, cursor);

@@ -100,12 +100,24 @@ final class ChainCopier implements Standby.Copier, AutoCloseable {
                 this::copyRows);
     }
 
+    /// Their rows, and their feeds as far as those go now.
+    void copyShards() {
+        cluster.forEach(IntStream.rangeClosed(1, shards()), CopyPace.MOST_PAGES, this::copyRows);
+        copyFeeds(Cut.DRIVER);
+    }
+
     void copyFeeds(int firstShard) {
         cluster.forEach(IntStream.rangeClosed(firstShard, shards()), CopyPace.MOST_PAGES, this::copyLog);
     }
 
+    /// Takes a cut, and copies all that it has.
+    CopiedCut copyANewCut() {
+        takeCut();
+        return copySeenCut(true);
+    }
+
     /// Takes a cut, and copies the first shard's feed as far as that.
-    void takeCut() {
+    private void takeCut() {
         long cut = cluster.step(request(0).setTakeCut(true)).getCut();
         synchronized (writer) {
             if (manifest.firstCut == 0) {

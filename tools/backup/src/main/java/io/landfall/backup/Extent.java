@@ -1,6 +1,11 @@
 package io.landfall.backup;
 
+import io.landfall.core.ledger.LedgerRecords;
+import io.landfall.core.model.Erasure;
+import io.landfall.core.wire.Decoder;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 
@@ -36,6 +41,13 @@ record Extent(Chain chain, long bytes) {
                 visitor.accept(frame, records);
             }
         });
+    }
+
+    /// Those that its shards have recorded.
+    List<Erasure> erasures() {
+        List<Erasure> erasures = new ArrayList<>();
+        readShards((_, records) -> LedgerRecords.forEachErasure(new Decoder(records), erasures::add));
+        return erasures;
     }
 
     void readCollections(BiConsumer<Frame, byte[]> visitor) {

@@ -50,8 +50,7 @@ final class NextFull implements AutoCloseable {
     }
 
     ChainCopier.CopiedCut copyANewCut() {
-        copier.takeCut();
-        return copier.copySeenCut(true);
+        return copier.copyANewCut();
     }
 
     /// The predecessor's errands may have saved a newer catalog, which adds no page.

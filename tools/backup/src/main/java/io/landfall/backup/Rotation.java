@@ -48,6 +48,13 @@ public record Rotation(
             old = (chain == null ? nextBegan : chain.last().millis()) >= horizon ? i : old;
             nextBegan = chain == null ? nextBegan : chain.first().millis();
         }
+        // An unfinished chain has no cut. It only tells a restore from an earlier one what came later.
+        while (old < earlier.size()
+                && BackupFolder.ifReadable(earlier.get(old))
+                        .filter(chain -> !chain.isFinished())
+                        .isPresent()) {
+            old++;
+        }
         for (ChainStore.Listed chain : earlier.subList(0, old)) {
             requireOfTheSameCluster(chain, verified);
             folder.store.discard(chain.name());

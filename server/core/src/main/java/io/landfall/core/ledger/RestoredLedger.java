@@ -2,9 +2,12 @@ package io.landfall.core.ledger;
 
 import io.landfall.core.model.Cut;
 import io.landfall.core.model.Erasure;
+import io.landfall.core.model.TransactionId;
 import io.landfall.core.model.TransactionOutcome;
 import io.landfall.core.wire.Bytes;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -19,21 +22,27 @@ public final class RestoredLedger {
         void add(int shard, byte[] key, byte[] row);
     }
 
+    /// Whether each copy of a partial that an erasure has taken from says so.
+    final boolean hasMarks;
+
     private final Cut cut;
     private final boolean repeatsRows;
     private final Consumer<LedgerRecords.Landed> listing;
     private final List<RestoredShard> shards;
     private final LandingSet kept = new LandingSet();
     private final LandingSet undone = new LandingSet();
+    private final Set<Bytes> reopenedAfterAnErasure = new TreeSet<>();
     private int highestGroup;
 
     private RestoredLedger(
             Cut cut,
             boolean repeatsRows,
+            boolean hasMarks,
             @Nullable RestoredLedger survey,
             Rows rows,
             Consumer<LedgerRecords.Landed> listing) {
         this.cut = cut;
+        this.hasMarks = hasMarks;
         this.repeatsRows = repeatsRows;
         this.listing = listing;
         shards = IntStream.rangeClosed(1, cut.feeds().size())
@@ -46,15 +55,15 @@ public final class RestoredLedger {
     }
 
     /// @param repeatsRows whether later full backups are read too
-    public static RestoredLedger survey(Cut cut, boolean repeatsRows) {
-        return new RestoredLedger(cut, repeatsRows, null, (_, _, _) -> {}, _ -> {});
+    public static RestoredLedger survey(Cut cut, boolean repeatsRows, boolean hasMarks) {
+        return new RestoredLedger(cut, repeatsRows, hasMarks, null, (_, _, _) -> {}, _ -> {});
     }
 
     /// Begins a reading of the same pages as this survey has been given.
     ///
     /// @param undoneOnce is given each transaction that landed after the cut
     public RestoredLedger again(Rows rows, Consumer<LedgerRecords.Landed> undoneOnce) {
-        return new RestoredLedger(cut, repeatsRows, this, rows, undoneOnce);
+        return new RestoredLedger(cut, repeatsRows, hasMarks, this, rows, undoneOnce);
     }
 
     public RestoredShard shard(int group) {
@@ -73,6 +82,15 @@ public final class RestoredLedger {
     /// The highest that a row from after the cut names.
     public int highestGroup() {
         return highestGroup;
+    }
+
+    /// The names of the partials that are open at the cut, and lack their contexts or actions. Empty for a survey.
+    public List<Bytes> reopenedAfterAnErasure() {
+        return List.copyOf(reopenedAfterAnErasure);
+    }
+
+    void reopenedAfterAnErasure(TransactionId partial) {
+        reopenedAfterAnErasure.add(partial.name());
     }
 
     void named(int group) {

@@ -20,6 +20,9 @@ public record TransactionMetadata(Bytes label, Bytes context, Bytes result, Byte
     /// The label of a partial that stands for a transaction whose shard was given up. Its context is that one's ID.
     public static final Bytes OF_A_GIVEN_UP_SHARD = Bytes.of("given-up-shard");
 
+    /// Stands for a context in a feed's copy of a partial that an erasure has taken from. No UTF-8 has this byte.
+    private static final Bytes ERASED = new Bytes(new byte[] {(byte) 0xFF});
+
     private static final int HAS_LABEL = 1;
     private static final int HAS_CONTEXT = 2;
     private static final int HAS_RESULT = 4;
@@ -45,6 +48,24 @@ public record TransactionMetadata(Bytes label, Bytes context, Bytes result, Byte
 
     public TransactionMetadata withoutContext() {
         return context.isEmpty() ? this : new TransactionMetadata(label, Bytes.EMPTY, result, actor, by);
+    }
+
+    public TransactionMetadata markedAsErased() {
+        return new TransactionMetadata(label, ERASED, result, actor, by);
+    }
+
+    public boolean isMarkedAsErased() {
+        return context.equals(ERASED);
+    }
+
+    /// As clients see it.
+    public String contextText() {
+        return isMarkedAsErased() ? "" : context.toString();
+    }
+
+    /// For an open partial that lacks what its repair needs. Repair workers choose partials by their labels.
+    public TransactionMetadata keptFromWorkers() {
+        return new TransactionMetadata(Bytes.of("erased:" + label), Bytes.EMPTY, result, actor, by);
     }
 
     TransactionMetadata withoutResult() {

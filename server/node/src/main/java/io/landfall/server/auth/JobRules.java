@@ -38,9 +38,7 @@ final class JobRules {
     static void requireOnlyStartsTheFeed(Retention retention) {
         if (!retention.equals(USUAL_FEED)) {
             throw new ApiException(
-                    Status.Code.PERMISSION_DENIED,
-                    "a 'backup' token cannot change a retention. A backup needs changes for an hour, so if they are"
-                            + " kept for less, have an administrator run `landfall retention --changes 1h`");
+                    Status.Code.PERMISSION_DENIED, "a 'backup' token cannot change a retention; ask an administrator");
         }
     }
 }

@@ -67,7 +67,7 @@ final class MetadataMapper {
     static void show(TransactionMetadata metadata, Outcome.Builder out) {
         if (!metadata.isEmpty()) {
             out.setLabel(metadata.label().toString())
-                    .setContext(metadata.context().toString())
+                    .setContext(metadata.contextText())
                     .setResult(metadata.result().toString())
                     .setActor(metadata.actor().toString())
                     .setBy(metadata.tokenId());
