@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.api.Entry;
 import io.landfall.api.Outcome;
+import io.landfall.backup.BackedUpLandings;
 import io.landfall.backup.Backup;
 import io.landfall.backup.BackupFolder;
 import io.landfall.backup.Reporter;
@@ -201,6 +202,57 @@ class BetweenBackupsTest {
         assertThat(new BackupFolder(folder).chains())
                 .map(chain -> chain.get().name())
                 .containsExactly(erases ? "full-000002" : "full-000001");
+    }
+
+    @Test
+    void aFullBackupThatIsMissingBetweenTwoOthersIsNotPassedOver(@TempDir Path elsewhere) throws IOException {
+        old.backUp(folder);
+        old.backUpInFull(folder);
+        markTheCut();
+        long last = old.backUpInFull(folder);
+        Files.move(folder.resolve("full-000002"), elsewhere.resolve("full-000002"));
+        BackupFolder holed = new BackupFolder(folder);
+
+        assertThatThrownBy(this::restoreTheMarkedCut).hasMessageContaining("lacks full-000002");
+        assertThat(RestorePlan.choose(holed, new Target.Latest(), SILENT)
+                        .point()
+                        .cut())
+                .isEqualTo(last);
+
+        Files.move(folder.resolve("full-000001"), elsewhere.resolve("full-000001"));
+        holed.requirePredecessorOf(holed.chains().getLast().get());
+    }
+
+    @Test
+    void whatLandsDuringARotationIsListedOnce() throws IOException {
+        BackupFolder rotated = new BackupFolder(folder);
+        List<String> landed = new ArrayList<>();
+        var _ = Backup.run(
+                old.access, rotated, false, SimulatedBucket.rotation(Duration.ofSeconds(2), null), SILENT, _ -> {
+                    landed.add("booking-" + landed.size());
+                    old.commit(landed.getLast(), "a");
+                    return landed.size() < 20;
+                });
+        old.backUp(folder);
+
+        List<String> listed = new ArrayList<>();
+        BackedUpLandings landings = new BackedUpLandings(each -> listed.add(each.id()));
+        assertThat(rotated.chains()).hasSizeGreaterThan(1).allSatisfy(chain -> landings.read(chain.get()));
+        assertThat(listed).containsExactlyInAnyOrderElementsOf(landed);
+    }
+
+    @Test
+    void aCollectionThatIsBroughtBackHasItsOwnRetention() throws IOException {
+        old.retain("collections { name: 'b' changes { seconds: 7200 } }");
+        old.backUp(folder);
+        markTheCut();
+        old.call("drop_collection { name: 'b' }");
+        old.backUp(folder);
+
+        restoreTheMarkedCut();
+
+        assertThat(restored.access.describe().getCollections(1).getChangesMillis())
+                .isEqualTo(7_200_000);
     }
 
     private String allFiles() throws IOException {

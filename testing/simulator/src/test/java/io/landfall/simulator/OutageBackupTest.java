@@ -14,6 +14,7 @@ import io.landfall.api.Call;
 import io.landfall.api.Outcome;
 import io.landfall.api.Reason;
 import io.landfall.api.Retention;
+import io.landfall.backup.BackedUpLandings;
 import io.landfall.backup.Backup;
 import io.landfall.backup.BackupFolder;
 import io.landfall.backup.Chain;
@@ -430,7 +431,8 @@ class OutageBackupTest {
 
     private Set<String> saved() {
         Set<String> names = new HashSet<>();
-        new BackupFolder(folder).chains().forEach(chain -> chain.get().forEachLanded(each -> names.add(each.id())));
+        BackedUpLandings landings = new BackedUpLandings(each -> names.add(each.id()));
+        new BackupFolder(folder).chains().forEach(chain -> landings.read(chain.get()));
         return names;
     }
 

@@ -419,11 +419,10 @@ class UndoTest {
     @ParameterizedTest
     @ValueSource(strings = {"pruned", "dropped", "another cluster", "before cluster version 16"})
     void aCopySaysWhenNothingCanTellWhatWasErased(String why, @TempDir Path folder) throws IOException {
-        if (why.startsWith("before")) {
-            scene.close();
-            scene = new BackupScene(1, 2, ClusterVersion.UNDO - 1);
-            calls = prepare();
-        }
+        // At these versions the erasure begins a new full backup, so no chain has its changes.
+        scene.close();
+        scene = new BackupScene(1, 2, why.startsWith("before") ? ClusterVersion.UNDO - 1 : ClusterVersion.UNDO);
+        calls = prepare();
         commit("before", a(put("shipper/17", "private")));
         Target cut = new Target.AtCut(scene.backUp(folder));
         scene.erase("a", "shipper/");

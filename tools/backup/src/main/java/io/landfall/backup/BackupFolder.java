@@ -55,6 +55,19 @@ public final class BackupFolder {
         return chains;
     }
 
+    /// Throws if the chain before this one is missing though an older one is there. Old ones are deleted from the
+    /// oldest on, so that is a loss, and the cuts that it had must not pass for a time without any.
+    public void requirePredecessorOf(Chain chain) {
+        String wanted = chain.manifest.predecessor;
+        List<String> names =
+                store.chains().stream().map(ChainStore.Listed::name).toList();
+        if (!names.contains(wanted) && names.stream().anyMatch(name -> name.compareTo(wanted) < 0)) {
+            throw new BackupException(store + " lacks " + wanted + ", which came before " + chain.name()
+                    + ". Put it back. If it was deleted on purpose, move the older full backups elsewhere,"
+                    + " or name the one that you want");
+        }
+    }
+
     /// If this names one chain, the later ones beside it, oldest first.
     List<Supplier<Chain>> laterSiblings() {
         return unopened(store.laterSiblings());
@@ -124,6 +137,12 @@ public final class BackupFolder {
     private Chain begin(String name, BackupCatalog catalog, boolean isDraft) throws IOException {
         Manifest manifest = new Manifest(new SecureRandom().nextLong(), catalog);
         manifest.overlaps = isDraft;
+        manifest.predecessor = store.chains().reversed().stream()
+                .flatMap(chain -> ifReadable(chain).stream())
+                .filter(Chain::isFinished)
+                .findFirst()
+                .map(Chain::name)
+                .orElse("");
         return new Chain(store.begin(name, manifest.encode(), isDraft), manifest);
     }
 
