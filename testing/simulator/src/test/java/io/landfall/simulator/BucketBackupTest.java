@@ -163,7 +163,7 @@ class BucketBackupTest {
         bucket.objects.pollFirstEntry();
 
         assertThatThrownBy(() -> verify(bucket.folder())).hasMessageContaining("has lost its newest objects");
-        assertRestores(bucket.folder("full-000001", KEY), 1);
+        assertRestores(bucket.folder("full-000001", KEY), commits);
     }
 
     @Test
@@ -235,8 +235,9 @@ class BucketBackupTest {
     @Test
     void aFollowerThatWakesAfterItsChainWasDeletedAddsToTheNewest() {
         Runnable pause = () -> {
+            backUp(true);
             old.pass(5);
-            run(true, rotation(null, Duration.ofSeconds(1)));
+            run(false, rotation(null, Duration.ofSeconds(1)));
         };
 
         follow(bucket.folder(), Rotation.NONE, pause, this::commit);
@@ -362,6 +363,7 @@ class BucketBackupTest {
     @Test
     void aChainThatIsHalfDeletedIsNoPartOfTheBackupAndGoesLater() {
         follow(bucket.folder(), Rotation.NONE, this::commit, this::commit);
+        backUp(true);
         old.pass(100);
         AtomicInteger left = new AtomicInteger(2);
         bucket.beforeDelete = _ -> {
@@ -370,7 +372,7 @@ class BucketBackupTest {
             }
         };
 
-        assertThatThrownBy(() -> run(true, rotation(null, MINUTE))).hasMessage("refused");
+        assertThatThrownBy(() -> run(false, rotation(null, MINUTE))).hasMessage("refused");
         assertThat(bucket.folders()).hasSize(2);
         assertThat(chains()).map(Chain::name).containsExactly("full-000002");
         bucket.beforeDelete = _ -> {};
@@ -448,10 +450,11 @@ class BucketBackupTest {
     void anUnfinishedFullBackupThatMissedANewCollectionStopsNoRestore() {
         backUp(false);
         SimulatedAccess dying = old.newAccess();
-        AtomicBoolean isDescribed = new AtomicBoolean();
+        AtomicInteger described = new AtomicInteger();
         dying.afterStep = answer -> {
-            if (answer.hasCatalog()) {
-                if (isDescribed.getAndSet(true)) {
+            // The second answer is the last before the new chain begins.
+            if (answer.hasCatalog() && described.incrementAndGet() > 1) {
+                if (described.get() > 2) {
                     throw new SimulatedAccess.Killed();
                 }
                 old.access.create("late");
