@@ -79,6 +79,17 @@ final class Trio {
         send(name, List.of(A), List.of(body(touches)));
     }
 
+    void submitToBoth(String name, Part.Touch[] inA, Part.Touch inB) {
+        send(name, List.of(A, B), List.of(body(inA), body(inB)));
+    }
+
+    /// The provisional revision of a key's staged write.
+    long readStagedInB(String name, Bytes key) {
+        var read = new ToCollection.Read(List.of(key), true);
+        b.receive(new ToCollection.TakeTurn(read, Bytes.of(name), 1 + nowMillis, false, Integer.MAX_VALUE, false));
+        return ((ToGateway.KeyStates) b.answers.getLast()).states().getFirst().revision();
+    }
+
     private static byte[] body(Part.Touch... touches) {
         Encoder body = new Encoder();
         new Part(Part.UNCHECKED, List.of(touches)).write(body);

@@ -4,8 +4,10 @@ import static java.util.stream.Collectors.toSet;
 
 import io.landfall.core.model.DatedTimer;
 import io.landfall.core.model.RangeDigest;
+import io.landfall.core.model.Reason;
 import io.landfall.core.model.Timer;
 import io.landfall.core.runtime.GroupContext;
+import io.landfall.core.runtime.ProposalBatcher;
 import io.landfall.core.wire.ClusterVersion;
 import java.util.List;
 import java.util.Set;
@@ -21,6 +23,13 @@ final class ExpiryGuard {
         private static AddDigest of(Timer.Add add) {
             return new AddDigest(add.collection(), RangeDigest.hash(add.key().array(), 1), add.delta());
         }
+    }
+
+    /// Whether this node has heard of every drop that came before a part.
+    enum DropNews {
+        AWAITED,
+        HEARD,
+        UNAVAILABLE
     }
 
     private ExpiryGuard() {}
@@ -42,14 +51,36 @@ final class ExpiryGuard {
                 && (cancelsUnawares(write, context) || wouldCancel(write, addsOf(holder), context));
     }
 
-    /// One of its writes for which the part must be refused, or null. Its keys must be loaded.
-    static @Nullable LockRequest refusedWrite(LivePart part, GroupContext context) {
+    /// Its keys must be loaded.
+    static Verdict judge(LivePart part, GroupContext context, ProposalBatcher proposals) {
         for (LockRequest write : part.lockRequests) {
             if (cancelsUnawares(write, context)) {
-                return write;
+                return refuse(write, context, proposals);
             }
         }
-        return null;
+        return Verdict.Plain.PASSES;
+    }
+
+    /// The refusal is final, and an add to another collection may have been dropped with it. So it waits for a catalog
+    /// that is no older than the part. A joint's part is only tried again in two rounds, and so asks nothing.
+    private static Verdict refuse(LockRequest write, GroupContext context, ProposalBatcher proposals) {
+        LivePart part = write.part;
+        if (part.isFused || write.lock.addsOnExpiry.stream().allMatch(add -> add.collection == context.group())) {
+            return new Verdict.Fails(Reason.EXPIRY_PENDING, write.lock.key);
+        }
+        if (part.dropNews == null) {
+            part.dropNews = DropNews.AWAITED;
+            context.refreshCatalog(isFresh -> {
+                part.dropNews = isFresh ? DropNews.HEARD : DropNews.UNAVAILABLE;
+                proposals.request();
+            });
+            return Verdict.Plain.STAYS;
+        }
+        return switch (part.dropNews) {
+            case AWAITED -> Verdict.Plain.STAYS;
+            case HEARD -> new Verdict.Fails(Reason.EXPIRY_PENDING, write.lock.key);
+            case UNAVAILABLE -> new Verdict.Fails(Reason.BUSY, write.lock.key);
+        };
     }
 
     private static boolean cancelsUnawares(LockRequest write, GroupContext context) {

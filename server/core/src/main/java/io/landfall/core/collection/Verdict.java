@@ -7,7 +7,7 @@ import io.landfall.core.wire.Bytes;
 sealed interface Verdict {
     enum Plain implements Verdict {
         PASSES,
-        /// It waits for a drop's turn or for a contest, and claims no keys meanwhile.
+        /// It waits for a drop's turn, a contest or the catalog, and claims no keys meanwhile.
         STAYS,
         /// Its ranges must first be turned into keys.
         NEEDS_ITS_KEYS,

@@ -86,12 +86,12 @@ public record TransactionOutcome(Kind kind, Reason reason, int otherAttempt, Lis
         return lost(cause(parts), parts);
     }
 
-    /// The first reason that a collection gave. A failed add is final, so it counts only if no other part was turned
-    /// away: its amount may have come from a read whose check has failed, or was never made.
+    /// The first reason that a collection gave. A refused write is final, so it counts only if no other part was
+    /// turned away: it may have come from a read whose check has failed, or was never made.
     ///
     /// An add that fitted when it was staged never counts: the rival that overtook it may have changed such a read.
     public static Reason cause(List<Share> parts) {
-        Reason failedAdd = null;
+        Reason refusedWrite = null;
         for (Share part : parts) {
             Reason reason = switch (part.partState) {
                 case PartState.Refused refused -> refused.reason() == Reason.SATURATED ? Reason.BUSY : refused.reason();
@@ -99,12 +99,12 @@ public record TransactionOutcome(Kind kind, Reason reason, int otherAttempt, Lis
                 default -> Reason.NONE;
             };
             if (reason.isRefusedWrite()) {
-                failedAdd = failedAdd == null ? reason : failedAdd;
+                refusedWrite = refusedWrite == null ? reason : refusedWrite;
             } else if (reason != Reason.NONE) {
                 return reason;
             }
         }
-        return failedAdd == null ? Reason.INTERRUPTED : failedAdd;
+        return refusedWrite == null ? Reason.INTERRUPTED : refusedWrite;
     }
 
     private static Reason causeOf(PartState.Dropped part) {

@@ -12,4 +12,7 @@ public interface OwnRequests {
 
     /// @param answer is given null if none comes in time
     void askMember(int loop, int group, int node, Message request, Consumer<@Nullable Message> answer);
+
+    /// @param done is told whether the directory answered in time
+    void refreshCatalog(int loop, Consumer<Boolean> done);
 }

@@ -3,7 +3,7 @@ package io.landfall.core.coordinator;
 import io.landfall.core.message.ToCollection.Step.Verb;
 import java.util.List;
 
-/// Confirms that an add failed *while* all the checks of its transaction held.
+/// Confirms that a write was refused *while* all the checks of its transaction held.
 ///
 /// Collections answer PEND at different moments, and a rival can commit in all of them between two of those. So once
 /// every check has passed, the add is tried again, and after that the parts that check are asked whether they are
@@ -12,24 +12,29 @@ import java.util.List;
 /// The checks of the add's own part held at the first try. So did those of the others, since a revision is read before
 /// it is checked, unless a key that they want absent has been deleted since the transaction began. Only if that cannot
 /// be ruled out does the second try repeat its own part's checks, because on a hot key those are stale every time.
-final class FailedAddCheck {
+///
+/// Only an add can be tried again. Any other refusal stands on its first try, unless there may be such a deletion.
+final class RefusalCheck {
     private final List<Participant> participants;
     private boolean addsAsked;
     private boolean checksAsked;
 
-    FailedAddCheck(List<Participant> participants) {
+    RefusalCheck(List<Participant> participants) {
         this.participants = participants;
     }
 
     /// Whether one second try can settle it. It cannot if it would have to repeat too many checks, or those of two
     /// refused parts, which reserve nothing.
     boolean canBeConfirmed() {
+        if (participants.stream().anyMatch(this::lacksASecondTry)) {
+            return false;
+        }
         return participants.stream()
                 .filter(this::mustRepeatChecks)
                 .noneMatch(participant -> !participant.canRepeatChecks()
                         || participants.stream()
                                 .anyMatch(other ->
-                                        !other.equals(participant) && other.hasFailedAnAdd() && other.checks()));
+                                        !other.equals(participant) && other.hasRefusedWrite() && other.checks()));
     }
 
     /// Asks what is still to be asked. Call it only once every check has passed, and while no answer is doubtful.
@@ -51,9 +56,15 @@ final class FailedAddCheck {
     }
 
     private boolean mustRepeatChecks(Participant participant) {
-        return participant.hasFailedAnAdd()
-                && participant.checks()
-                && participants.stream().anyMatch(other -> !other.equals(participant) && other.mayRestOnADeletion());
+        return participant.hasFailedAnAdd() && participant.checks() && mayPrecedeADeletion(participant);
+    }
+
+    private boolean lacksASecondTry(Participant participant) {
+        return participant.hasRefusedWrite() && !participant.hasFailedAnAdd() && mayPrecedeADeletion(participant);
+    }
+
+    private boolean mayPrecedeADeletion(Participant refused) {
+        return participants.stream().anyMatch(other -> !other.equals(refused) && other.mayRestOnADeletion());
     }
 
     private boolean hasChecksElsewhere(Participant participant) {
