@@ -38,7 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 @SuppressWarnings("NullAway.Init")
 class GivenUpTest {
     private static final int SECOND_SHARD = 2;
-    private static final String NAME_IN_THE_SECOND_SHARD = Stream.iterate("x", name -> name + "y")
+    private static final String NAME_IN_THE_SECOND_SHARD = Stream.iterate("expiry-of-a-card", name -> name + "y")
             .filter(name -> Catalog.shardOf(Bytes.of(name), 2) == SECOND_SHARD)
             .findFirst()
             .orElseThrow();
@@ -227,6 +227,28 @@ class GivenUpTest {
         scene.pass(60);
 
         assertThat(scene.keys("alive")).containsExactly("n=1");
+    }
+
+    @Test
+    void anExpiryThatItNeverCheckedAddsNothingElsewhere() {
+        String expiry = "ttl { seconds: 30 } on_expiry { collection: 'alive' key: 'n' delta: 1 }";
+        scene.commit(part("dead", put("hold", 1, expiry)));
+        scene.setFaults("stalls { step: COMMIT }");
+        scene.pass(40);
+        scene.silence(dead);
+        scene.cluster.running().forEach(host -> host.machine.crash());
+        scene.cluster.members().forEach(Host::start);
+        scene.pass(30);
+        giveUp("dead");
+        scene.pass(10);
+
+        assertThat(scene.keys("alive")).containsExactly("n=1");
+        String lapse = openPartials().getFirst();
+        assertThat(lookUp(lapse)).contains("PARTIAL", "alive=NOT_LANDED", "dead=UNKNOWN");
+        assertThat(scene.call("acknowledge { id: '" + lapse + "' }")
+                        .getOutcome()
+                        .hasClosure())
+                .isTrue();
     }
 
     @Test

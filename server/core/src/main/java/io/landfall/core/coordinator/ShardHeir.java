@@ -12,7 +12,6 @@ import io.landfall.core.model.AttemptStamp;
 import io.landfall.core.model.PartState;
 import io.landfall.core.model.Reason;
 import io.landfall.core.model.Ticket;
-import io.landfall.core.model.Timer;
 import io.landfall.core.model.TransactionHeader;
 import io.landfall.core.model.TransactionId;
 import io.landfall.core.model.TransactionMetadata;
@@ -41,7 +40,6 @@ import java.util.stream.Stream;
 final class ShardHeir {
     private static final long ASK_AGAIN_NANOS = MILLISECONDS.toNanos(500);
     private static final int MOST_BYTES_OF_AN_ID = 200;
-    private static final Bytes LAPSE_PREFIX = Bytes.of(Timer.ANY_LAPSE_PREFIX);
 
     /// What the collections know of one ticket.
     private static final class Orphan {
@@ -143,9 +141,7 @@ final class ShardHeir {
 
     /// @param lacksACollection whether a collection has been given up too, where any part may have landed
     private void settle(Ticket ticket, TransactionHeader header, Orphan orphan, boolean lacksACollection) {
-        // An ordinary transaction is confirmed only once it has landed, and nobody is told of a lapse.
-        boolean mayBeConfirmed =
-                header.isAtomic() && !orphan.isBarred && !header.id().name().startsWith(LAPSE_PREFIX);
+        boolean mayBeConfirmed = header.mayBeConfirmedEarly() && !orphan.isBarred;
         boolean isWhole = header.isAtomic() && !orphan.isBarred && !orphan.committedIn.isEmpty();
         boolean lands = mayBeConfirmed || isWhole || orphan.hasWritten;
         Runnable end =

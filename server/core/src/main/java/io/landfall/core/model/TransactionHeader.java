@@ -19,6 +19,13 @@ public record TransactionHeader(TransactionId id, long fingerprint, long sinceMi
         return holdMillis == ATOMIC;
     }
 
+    /// Whether a caller can be told that it is committed while its parts are only staged.
+    public boolean mayBeConfirmedEarly() {
+        return isAtomic()
+                && id.repairedName() == null
+                && LapseNames.homeOf(id.name()).isEmpty();
+    }
+
     /// It must not be atomic.
     public long holdNanos() {
         return MILLISECONDS.toNanos(holdMillis);
