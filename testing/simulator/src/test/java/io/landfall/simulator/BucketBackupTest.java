@@ -28,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
@@ -37,6 +38,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -263,6 +265,40 @@ class BucketBackupTest {
         run(false, rotation(null, MINUTE));
         assertThat(bucket.folders()).containsExactly("full-000003");
         assertRestores(bucket.folder(), 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aClustersClockThatWasBehindMakesNoChainOld(boolean fromItsStart) {
+        Rotation fortnight = new Rotation(null, Duration.ofDays(14), InstantSource.system());
+        setClocks(fromItsStart ? -30 : 0);
+        run(false, fortnight);
+        commit();
+        setClocks(-30);
+        run(false, fortnight);
+        setClocks(0);
+        run(true, fortnight);
+
+        assertThat(bucket.folders()).containsExactly("full-000001", "full-000002");
+    }
+
+    @Test
+    void oneThatWasAheadEndsNeitherRotationNorDeletion() {
+        setClocks(365);
+        backUp(false);
+        setClocks(0);
+        Runnable step = this::commit;
+        follow(bucket.folder(), rotation(Duration.ofHours(1), null), step, step, step, step);
+        assertThat(bucket.folders()).containsExactly("full-000001", "full-000002");
+
+        old.pass(100);
+        run(false, rotation(null, MINUTE));
+        assertThat(bucket.folders()).containsExactly("full-000002");
+    }
+
+    private void setClocks(int days) {
+        old.cluster.members().forEach(host -> host.machine.skewClocks(TimeUnit.DAYS.toMicros(days), 1));
+        old.pass(5);
     }
 
     /// Other tools name their folders by the month, and those read as damaged chains.

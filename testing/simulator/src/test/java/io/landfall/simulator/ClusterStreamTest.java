@@ -5,6 +5,8 @@ import static io.landfall.simulator.Scene.put;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.Timestamp;
+import com.google.protobuf.util.Timestamps;
 import io.landfall.api.Answer;
 import io.landfall.api.ClusterChangesResponse;
 import io.landfall.api.ClusterEvent;
@@ -176,6 +178,30 @@ class ClusterStreamTest {
                         .getFailure()
                         .getMessage())
                 .contains("does not reach back", "its oldest cut is from");
+    }
+
+    @Test
+    void aReaderThatGivesATimeMissesNothingOfItHoweverTheClocksWentBack() {
+        var _ = follow();
+        List<Answer> commits = new ArrayList<>();
+        for (long skewSeconds : new long[] {0, -600, 0, 86_400, -20, -600}) {
+            scene.cluster.members().forEach(host -> host.machine.skewClocks(skewSeconds * 1_000_000, 1));
+            for (int n = 0; n < 4; n++) {
+                scene.pass(skewSeconds == -600 ? 8 : 3);
+                commits.add(scene.submit(part("a", put("k", n, ""))));
+            }
+        }
+
+        for (int asked : new int[] {0, 3, 8, 11, 13, 17}) {
+            Timestamp time = commits.get(asked).getOutcome().getTime();
+            assertThat(landed(pagesFrom("", 1000, since(commits.get(asked)))))
+                    .containsAll(commits.stream()
+                            .map(Answer::getOutcome)
+                            .filter(outcome -> Timestamps.compare(outcome.getTime(), time) >= 0)
+                            .map(outcome -> outcome.getId() + " COMMITTED [a]")
+                            .toList());
+        }
+        assertThat(landed(pagesFrom("", 1000, since(commits.get(8))))).doesNotContain("t6 COMMITTED [a]");
     }
 
     private static String since(Answer commit) {

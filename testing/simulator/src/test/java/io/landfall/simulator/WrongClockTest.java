@@ -18,6 +18,7 @@ import io.landfall.simulator.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,17 @@ class WrongClockTest {
             assertThat(answers.getFirst().getRoute().getWallMicros())
                     .isCloseTo(cluster.host(4).machine.process().wallMicros(), within(50_000L));
         }
+    }
+
+    @Test
+    void aWrongClockIsOutvotedAlsoWhileTwoNodesAreDown() {
+        Host restarted = cluster.host(0);
+        Stream.of(restarted, cluster.host(1), cluster.host(2)).forEach(host -> host.machine.crash());
+        restarted.start();
+        world.runFor(Duration.ofSeconds(20));
+
+        assertThat(restarted.nodeService().agreedMillis())
+                .isCloseTo(cluster.host(4).machine.process().wallMicros() / 1_000, within(50L));
     }
 
     @Test

@@ -24,7 +24,12 @@ public record Rotation(
     boolean isFullDue(Chain chain, Instant now) {
         return fullEvery != null
                 && chain.isFinished()
-                && !now.isBefore(chain.first().time().plus(fullEvery));
+                && hasPassed(fullEvery, chain.first().time(), now);
+    }
+
+    /// Also if `then` is that far ahead. A clock was wrong, and to wait for its date could take years.
+    public static boolean hasPassed(Duration time, Instant then, Instant now) {
+        return Duration.between(then, now).abs().compareTo(time) >= 0;
     }
 
     /// Deletes the chains, from the oldest on, that have no cut young enough to keep.
@@ -34,19 +39,36 @@ public record Rotation(
         if (keep == null) {
             return;
         }
-        long horizon = Math.min(verified.last().millis(), clock.millis()) - keep.toMillis();
+        long ownNow = clock.millis();
+        long horizon = verified.last().millis() - keep.toMillis();
         List<ChainStore.Listed> earlier = folder.store.chains().stream()
                 .takeWhile(chain -> chain.name().compareTo(verified.name()) < 0)
                 .toList();
         int old = earlier.size();
-        // One that is damaged or unfinished has no end of its own, but ended before the next began.
-        long nextBegan = verified.first().millis();
+        // A chain ended before any later one began, even if it is damaged or unfinished, or a clock was ahead.
+        long nextBegan = Math.min(verified.first().millis(), verified.last().millis());
+        long nextSaved = ownNow;
         for (int i = earlier.size() - 1; i >= 0; i--) {
             Chain chain = BackupFolder.ifReadable(earlier.get(i))
                     .filter(Chain::isFinished)
                     .orElse(null);
-            old = (chain == null ? nextBegan : chain.last().millis()) >= horizon ? i : old;
-            nextBegan = chain == null ? nextBegan : chain.first().millis();
+            long end = chain == null
+                    ? nextBegan
+                    : Math.max(chain.first().millis(), chain.last().millis());
+            long ownEnd;
+            if (chain != null && chain.manifest.savedMillis != 0) {
+                end = Math.min(end, nextBegan);
+                nextSaved = Math.min(nextSaved, chain.manifest.savedMillis);
+                ownEnd = nextSaved;
+            } else {
+                // With one clock's dates alone, only an end that has yet to come is known to be wrong.
+                end = end > Math.max(ownNow, verified.last().millis()) ? nextBegan : end;
+                ownEnd = end;
+            }
+            old = end >= horizon || ownEnd >= ownNow - keep.toMillis() ? i : old;
+            nextBegan = chain == null
+                    ? nextBegan
+                    : Math.min(nextBegan, chain.first().millis());
         }
         // An unfinished chain has no cut. It only tells a restore from an earlier one what came later.
         while (old < earlier.size()

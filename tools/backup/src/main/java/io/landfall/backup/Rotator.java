@@ -27,7 +27,7 @@ final class Rotator implements AutoCloseable {
 
     private CompletableFuture<Void> deleting = CompletableFuture.completedFuture(null);
     private @Nullable NextFull next;
-    private Instant notBefore = Instant.MIN;
+    private Instant failedAt = Instant.EPOCH;
 
     /// Doubles with each try that outlasts it. With many busy collections, every try would otherwise do so.
     private Duration beforeStandingBy = BEFORE_STANDING_BY;
@@ -73,7 +73,9 @@ final class Rotator implements AutoCloseable {
         }
         Instant now = chain.last().time();
         if (next == null) {
-            if (deleting.isDone() && now.isAfter(notBefore) && rotation.isFullDue(chain, now)) {
+            if (deleting.isDone()
+                    && Rotation.hasPassed(AFTER_A_FAILURE, failedAt, now)
+                    && rotation.isFullDue(chain, now)) {
                 next = new NextFull(cluster, folder, chain, reporter);
                 beforeStandingBy = BEFORE_STANDING_BY;
                 reporter.say("A new full backup begins. Until it is verified, " + chain.name() + " goes on.");
@@ -108,7 +110,7 @@ final class Rotator implements AutoCloseable {
                     + " minutes: " + failure.getMessage());
             draft.close();
             next = null;
-            notBefore = now.plus(AFTER_A_FAILURE);
+            failedAt = now;
             delete(() -> {
                 folder.store.discard(draft.name());
                 folder.store.sweep();

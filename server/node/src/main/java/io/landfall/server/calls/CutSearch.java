@@ -1,5 +1,7 @@
 package io.landfall.server.calls;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.Timestamp;
 import com.google.protobuf.util.Timestamps;
 import io.grpc.Status;
@@ -12,8 +14,8 @@ import java.time.Instant;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
-/// Finds the last cut that was taken by some time, by halving the first shard's feed. A cut's time is only a label,
-/// so if a clock was set back it finds one such cut of several.
+/// Finds the cut before the first that is later than some time, in the first shard's feed. Clocks may go back, so it
+/// first follows [Cut#orderedAfter] to the earliest stretch of cuts that passes that time, and halves only up to there.
 final class CutSearch {
     private final FanOut asks;
     private final long millis;
@@ -42,7 +44,7 @@ final class CutSearch {
                 start -> nextCut(start.reached(), first -> {
                     Cut oldest = ClusterPage.cutIn(first);
                     if (oldest != null && oldest.millis() <= millis) {
-                        halve(first.reached(), first.end());
+                        findEnd(first.reached(), first.end(), first.end());
                     } else {
                         asks.fail(new ApiException(
                                 Status.Code.OUT_OF_RANGE,
@@ -55,8 +57,21 @@ final class CutSearch {
                 }));
     }
 
-    /// @param early the position of a cut that is early enough
-    /// @param end no cut after this position is
+    /// @param last the position of the last cut of a stretch whose times are in order
+    /// @param end that of the earliest stretch so far that passes the time, or else of the newest
+    private void findEnd(long oldest, long last, long end) {
+        if (last <= oldest) {
+            halve(oldest, end);
+            return;
+        }
+        nextCut(last - 1, page -> {
+            Cut cut = requireNonNull(ClusterPage.cutIn(page));
+            findEnd(oldest, cut.orderedAfter(), cut.millis() > millis ? last : end);
+        });
+    }
+
+    /// @param early the position of a cut that is early enough, as are all before it
+    /// @param end the cut that is sought is not after this position
     private void halve(long early, long end) {
         if (early >= end) {
             asks.then(() -> found.accept(early));
@@ -64,7 +79,7 @@ final class CutSearch {
         }
         long middle = early + (end - early) / 2;
         nextCut(middle, next -> {
-            if (ClusterPage.cutIn(next) instanceof Cut cut && cut.millis() <= millis) {
+            if (ClusterPage.cutIn(next) instanceof Cut cut && cut.millis() <= millis && next.reached() <= end) {
                 halve(next.reached(), end);
             } else {
                 halve(early, middle);
