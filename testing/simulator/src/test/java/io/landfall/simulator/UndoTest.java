@@ -112,6 +112,76 @@ class UndoTest {
         assertThat(applied("job")).singleElement().asString().contains("has since written '" + key + "'");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"r/", "r/1"})
+    void aRangeThatWasDeletedLaterIsAWriterOfTheKeysThatItWouldHaveTaken(String prefix) {
+        commit("before", a(put("r/1", "x"), put("r/2", "x"), put("r0", "x")));
+        commit("job", a(delete("r/1")));
+        commit("beside", a(delete("r0")));
+        commit("close", a("delete_ranges { prefix: '" + prefix + "' }"));
+        assertThat(undo("job")).containsExactly("job: close has since written 'r/1' in a");
+
+        scene.pass(60);
+        assertThat(undo("job", "beside")).containsExactly("beside: undone", "job: close has since written 'r/1' in a");
+        assertThat(keys("a")).doesNotContainKey("r/1");
+    }
+
+    @Test
+    void aRangeIsNotInTheWayWhileItIsUndone() {
+        commit("before", a(put("r/1", "x"), put("r/2", "x")));
+        commit("job", a(delete("r/1")));
+        commit("close", a("delete_ranges { prefix: 'r/' }"));
+        assertThat(undo("close")).containsExactly("close: undone");
+        assertThat(undo("close~undo")).containsExactly("close~undo: undone");
+        assertThat(undo("job")).singleElement().asString().contains("has since written 'r/1'");
+
+        assertThat(undo("job", "close")).containsExactly("close~undo~undo: undone", "job: undone");
+        assertThat(keys("a")).containsOnlyKeys("r/1", "r/2");
+    }
+
+    @Test
+    void anEmptyRangeThatIsDeletedBetweenItsReadAndItsCommitRefusesItToo() {
+        commit("before", a(put("r/1", "x")));
+        commit("job", a(delete("r/1")));
+        calls.beforeCall = call -> {
+            if (call.hasSubmit()) {
+                calls.beforeCall = _ -> {};
+                commit("close", a("delete_ranges { prefix: 'r/' }"));
+            }
+        };
+
+        assertThat(applied("job")).containsExactly("job: close has since written 'r/1' in a");
+    }
+
+    @Test
+    void noKeyComesBackThatWasDeletedWhileRangesLeftNoMark() {
+        scene.close();
+        scene = new BackupScene(1, 2, ClusterVersion.RANGE_MARKS - 1);
+        calls = prepare();
+        commit("before", a(put("r/1", "x")));
+        commit("job", a(delete("r/1")));
+        commit("close", a("delete_ranges { prefix: 'r/' }"));
+        commit("other", a(put("k", "x"), delete("never")));
+        assertThat(undo("job")).singleElement().asString().contains("deleted a key before version 17");
+
+        scene.finalizeUpgrade();
+        scene.pass(60);
+        assertThat(undo("job")).singleElement().asString().contains("deleted a key before version 17");
+        assertThat(undo("other")).containsExactly("other: undone");
+        assertThat(keys("a")).isEmpty();
+    }
+
+    @Test
+    void aNameThatOnlyLooksLikeThatOfARedoIsNotTakenForTheJob() {
+        commit("job", a(put("rate", "wrong")));
+        commit("job~undo~undo", b(put("k", "of another")));
+
+        assertThat(undo("job")).containsExactly("job: undone");
+        assertThat(undo("job")).containsExactly("job: undone earlier");
+        assertThat(keys("a")).isEmpty();
+        assertThat(keys("b")).containsOnlyKeys("k");
+    }
+
     @Test
     void aFifthUndoIsRefusedAsOneTooMany() {
         commit("job", a(add("n", 1)));

@@ -126,7 +126,8 @@ record Landing(List<Outcome> outcomes, Map<Key, Written> writes) {
         }
         if (!change.getReversible()) {
             throw new Refusal("what it replaced in " + collection + " is not known exactly. It ended a key's expiry,"
-                    + " or a key of it has been erased, or it landed before cluster version 16");
+                    + " or a key of it has been erased, or it landed before cluster version 16,"
+                    + " or it deleted a key before version 17");
         }
         return change;
     }

@@ -22,6 +22,9 @@ final class LaterWrites {
     /// The latest revision at which an erasure covers each key.
     private final Map<Key, Long> erasedThrough = new HashMap<>();
 
+    /// By collection.
+    private final Map<String, SweptKeys> swept = new HashMap<>();
+
     /// By collection, the revision that has been read.
     private final Map<String, Long> reached = new HashMap<>();
 
@@ -33,12 +36,25 @@ final class LaterWrites {
             if (!written.write().hasDelta()) {
                 ofKey.keepAdds();
             }
+            if (written.write().getDeleted()) {
+                swept.computeIfAbsent(key.collection(), SweptKeys::new).watch(key);
+            }
             reached.merge(key.collection(), written.revision() - 1, Math::min);
         }));
     }
 
     KeyWriters of(Key key) {
         return requireNonNull(writers.get(key));
+    }
+
+    /// The absent keys that this landing's undo will count as a writer of.
+    List<Key> sweptBy(Landing landing) {
+        return landing.writes().keySet().stream()
+                .map(Key::collection)
+                .distinct()
+                .filter(swept::containsKey)
+                .flatMap(collection -> requireNonNull(swept.get(collection)).by(landing.name()).stream())
+                .toList();
     }
 
     /// Whether an erasure takes what the key held before that revision. It may not have reached the changes yet.
@@ -77,6 +93,9 @@ final class LaterWrites {
                     .filter(key ->
                             key.collection().equals(collection) && key.key().startsWith(change.getErasedPrefix()))
                     .forEach(key -> erasedThrough.put(key, change.getRevision()));
+        }
+        if (swept.get(collection) instanceof SweptKeys ranges) {
+            ranges.note(change).forEach(key -> of(key).add(change.getRevision(), change.getTransaction(), false));
         }
         for (Write write : change.getWritesList()) {
             if (writers.get(new Key(collection, write.getKey())) instanceof KeyWriters ofKey) {

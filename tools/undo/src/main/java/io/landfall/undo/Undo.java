@@ -78,13 +78,12 @@ public final class Undo {
 
     /// If a name's undo has been undone, its writes stand again, and are now that transaction's.
     private String lastRedo(String name) {
-        String redo = Names.undoOf(Names.undoOf(name));
+        String undo = Names.undoOf(name);
+        String redo = Names.undoOf(undo);
         try {
-            return cluster.lookUp(redo)
-                            .filter(known -> known.getFate().getState() == Fate.State.COMMITTED)
-                            .isPresent()
-                    ? lastRedo(redo)
-                    : name;
+            Set<String> redone = committedIn(cluster.lookUp(redo));
+            // Otherwise that name has been used for something else.
+            return !redone.isEmpty() && redone.equals(committedIn(cluster.lookUp(undo))) ? lastRedo(redo) : name;
         } catch (Refusal _) {
             // No transaction can have that name. If none can have this one either, loading it says so.
             return name;
@@ -135,6 +134,8 @@ public final class Undo {
                                 Names.undoOf(landing.name()),
                                 each.action().hasAdd());
             }
+            later.sweptBy(landing)
+                    .forEach(key -> writersOf.apply(key).add(revision[0], Names.undoOf(landing.name()), false));
             return new Verdict.Ready(landing.name(), reversals);
         });
     }
@@ -221,11 +222,7 @@ public final class Undo {
         Fate fate = known.map(Outcome::getFate).orElse(Fate.getDefaultInstance());
         return switch (fate.getState()) {
             case COMMITTED -> {
-                Outcome undo = fate.hasOutcome() ? fate.getOutcome() : known.orElseThrow();
-                Set<String> written = undo.getPartsList().stream()
-                        .map(PartOutcome::getCollection)
-                        .collect(Collectors.toSet());
-                if (!collections.containsAll(written)) {
+                if (!collections.containsAll(committedIn(known))) {
                     throw nameIsTaken(fate);
                 }
                 yield Optional.of(new Verdict.UndoneEarlier(name, fate.getAttempt()));
@@ -233,6 +230,15 @@ public final class Undo {
             case PARTIAL, DECLINED, WITHHELD -> throw nameIsTaken(fate);
             case PENDING, LOST, STATE_UNSPECIFIED, UNRECOGNIZED -> Optional.empty();
         };
+    }
+
+    /// The collections of a name that has committed, or else none.
+    private static Set<String> committedIn(Optional<Outcome> known) {
+        return known.filter(asked -> asked.getFate().getState() == Fate.State.COMMITTED).stream()
+                .map(asked -> asked.getFate().hasOutcome() ? asked.getFate().getOutcome() : asked)
+                .flatMap(outcome -> outcome.getPartsList().stream())
+                .map(PartOutcome::getCollection)
+                .collect(Collectors.toSet());
     }
 
     private static Refusal nameIsTaken(Fate fate) {

@@ -25,12 +25,18 @@ final class WriteMetadata {
     /// looks that value up must look for its expiry too.
     static final int ENDS_NO_EXPIRY = 4;
 
+    /// It deletes a key, and each range that is deleted after it will leave a mark.
+    static final int MARKS_FOLLOW = 8;
+
     /// Leaving a shorter value out of the history would not be worth a lookup to each reader of it.
     private static final int LEAST_LEFT_OUT_BYTES = 48;
 
     private final Encoder notes = new Encoder(24);
 
+    private final boolean marksRanges;
+
     WriteMetadata(int clusterVersion) {
+        marksRanges = clusterVersion >= ClusterVersion.RANGE_MARKS;
         notes.number(HAS_PRIOR_VALUES | (clusterVersion >= ClusterVersion.UNDO ? ENDS_NO_EXPIRY : 0));
     }
 
@@ -41,6 +47,9 @@ final class WriteMetadata {
     /// Call before the slot takes the value.
     void put(KeyLock lock, Value value) {
         noteExpiryOf(lock);
+        if (marksRanges && value instanceof Value.Absent) {
+            notes.buffer()[0] |= MARKS_FOLLOW;
+        }
         boolean isFirst = lock.state.revision() == 0 && mayBeLeftOut(value);
         if (lock.holdsOnlyCopy) {
             notes.number(lock.state.revision() + 1).buffer()[0] |= DISPLACES;
