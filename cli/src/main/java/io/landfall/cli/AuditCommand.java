@@ -12,7 +12,10 @@ import io.landfall.api.CollectionChange;
 import io.landfall.api.CollectionPatterns;
 import io.landfall.api.LandedTransaction;
 import io.landfall.api.NodeInfo;
+import io.landfall.api.NodeStatus;
 import io.landfall.api.Outcome;
+import io.landfall.api.PartOutcome;
+import io.landfall.api.Retirements;
 import io.landfall.api.Write;
 import io.landfall.client.Landfall;
 import io.landfall.local.Admins;
@@ -37,6 +40,7 @@ import picocli.CommandLine.ParameterException;
         footer = "%nExample: landfall audit --since 2027-01-08T15:00:00Z --collection invoices")
 final class AuditCommand implements Callable<Integer> {
     private static final int MOST_KEYS_SHOWN = 3;
+    private static final String NO_KEY = "(none)";
 
     enum Kind {
         admin,
@@ -80,13 +84,15 @@ final class AuditCommand implements Callable<Integer> {
                             connection.json,
                             List.of("TIME", "TOKEN", "ACTOR", "LABEL", "TRANSACTION", "COLLECTION", "KEYS"),
                             AuditCommand::rowsOf)) {
-                landed.read(landfall, since)
-                        .filter(each ->
-                                token.isEmpty() || each.getOutcome().getBy().equals(token))
-                        .forEach(listing::add);
+                landed.read(landfall, since, token, listing::add, this::passOver)
+                        .ifPresent(doubt -> lacks("transactions", doubt));
             }
         }
         return isComplete ? 0 : 1;
+    }
+
+    private void passOver(LandedTransaction hidden) {
+        lacks(Words.printable(hidden.getOutcome().getId()), LandedSince.WHY_HIDDEN);
     }
 
     private boolean wants(Kind kind) {
@@ -95,11 +101,13 @@ final class AuditCommand implements Callable<Integer> {
 
     private void listAdminCalls(Instant since) {
         List<AdminCall> calls = new ArrayList<>();
+        List<NodeInfo> gone = new ArrayList<>();
         try (Admins admins = new Admins()) {
-            for (NodeInfo node :
-                    Health.ask(admins, connection.cluster.addresses()).newest().getNodesList()) {
-                if (node.getRetired()) {
-                    System.err.println("Node " + node.getId() + " is retired. Its admin calls are only in its folder.");
+            NodeStatus newest =
+                    Health.ask(admins, connection.cluster.addresses()).newest();
+            for (NodeInfo node : newest.getNodesList()) {
+                if (node.getRetired() && !TokenCommand.stillRuns(admins, node, newest.getCluster())) {
+                    gone.add(node);
                 } else {
                     ask(admins, node, since)
                             .forEach(call -> calls.add(
@@ -107,14 +115,26 @@ final class AuditCommand implements Callable<Integer> {
                 }
             }
         }
+        gone.forEach(node -> passOver(node, calls, since));
         try (var listing = new Listing<AdminCall>(
                 connection.json, List.of("TIME", "TOKEN", "NODE", "ADMIN CALL", "RESULT"), AuditCommand::rowsOfCall)) {
             calls.stream()
-                    .filter(call -> landed.covers(call.getTime())
+                    .filter(call -> !Retirements.isOne(call)
+                            && landed.covers(call.getTime())
                             && (token.isEmpty() || call.getBy().equals(token))
                             && CollectionPatterns.match(landed.collections, call.getCollection()))
                     .sorted(Comparator.comparing(AdminCall::getTime, Timestamps.comparator()))
                     .forEach(listing::add);
+        }
+    }
+
+    private void passOver(NodeInfo retired, List<AdminCall> ofOthers, Instant since) {
+        if (ofOthers.stream()
+                .anyMatch(call -> Retirements.isOf(retired.getId(), call)
+                        && Timestamps.toMillis(call.getTime()) >= since.toEpochMilli())) {
+            lacks(retired, "it has been retired since, and does not answer. They are in its folder");
+        } else {
+            System.err.println("Node " + retired.getId() + " is retired. Its admin calls are only in its folder.");
         }
     }
 
@@ -143,8 +163,12 @@ final class AuditCommand implements Callable<Integer> {
     }
 
     private void lacks(NodeInfo node, String why) {
+        lacks("admin calls to node " + node.getId(), why);
+    }
+
+    private void lacks(String what, String why) {
         isComplete = false;
-        System.err.println("landfall: admin calls to node " + node.getId() + " may be missing: " + why);
+        System.err.println("landfall: " + what + " may be missing: " + why);
     }
 
     private static List<List<String>> rowsOfCall(AdminCall call) {
@@ -158,27 +182,40 @@ final class AuditCommand implements Callable<Integer> {
 
     private static List<List<String>> rowsOf(LandedTransaction landed) {
         Outcome outcome = landed.getOutcome();
+        if (landed.getChangesCount() == 0) {
+            String collections = outcome.getPartsList().stream()
+                    .map(PartOutcome::getCollection)
+                    .collect(Collectors.joining(", "));
+            return List.of(rowOf(outcome, collections, NO_KEY));
+        }
         return landed.getChangesList().stream()
-                .map(change -> List.of(
-                        Timestamps.toString(outcome.getTime()),
-                        outcome.getBy(),
-                        outcome.getActor(),
-                        outcome.getLabel(),
-                        outcome.getId() + (outcome.getOutcome() == Outcome.Kind.PARTIAL ? " (partial)" : ""),
-                        change.getCollection(),
-                        keysOf(change)))
+                .map(change -> rowOf(outcome, change.getCollection(), keysOf(change)))
                 .toList();
     }
 
+    private static List<String> rowOf(Outcome outcome, String collection, String keys) {
+        return List.of(
+                Timestamps.toString(outcome.getTime()),
+                outcome.getBy(),
+                outcome.getActor(),
+                outcome.getLabel(),
+                outcome.getId() + (outcome.getOutcome() == Outcome.Kind.PARTIAL ? " (partial)" : ""),
+                collection,
+                keys);
+    }
+
     private static String keysOf(CollectionChange change) {
+        if (change.getWritesCount() == 0) {
+            return change.getDropped()
+                    ? "(collection dropped)"
+                    : change.getGivenUp() ? "(collection given up)" : NO_KEY;
+        }
         int more = change.getWritesCount() - MOST_KEYS_SHOWN;
-        return change.getDropped()
-                ? "(collection dropped)"
-                : change.getWritesList().stream()
-                                .limit(MOST_KEYS_SHOWN)
-                                .map(Write::getKey)
-                                .collect(Collectors.joining(", "))
-                        + (more > 0 ? " and " + more + " more" : "");
+        return change.getWritesList().stream()
+                        .limit(MOST_KEYS_SHOWN)
+                        .map(Write::getKey)
+                        .collect(Collectors.joining(", "))
+                + (more > 0 ? " and " + more + " more" : "");
     }
 
     private ParameterException misused(String why) {

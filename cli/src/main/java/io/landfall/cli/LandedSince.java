@@ -6,20 +6,24 @@ import io.grpc.Status;
 import io.landfall.api.ClusterChangesRequest;
 import io.landfall.api.ClusterEvent;
 import io.landfall.api.CutRequest;
+import io.landfall.api.CutResponse;
 import io.landfall.api.LandedTransaction;
+import io.landfall.api.Outcome;
 import io.landfall.client.Landfall;
 import io.landfall.client.LandfallException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /// The options that choose transactions from the cluster's stream, for `undo` and `audit`.
 final class LandedSince {
-    private static final Duration CLOCKS_DIFFER_BY = Duration.ofSeconds(5);
+    static final String WHY_HIDDEN =
+            "this token may not read all of its collections, and so sees neither its label nor its token";
 
     @Option(
             names = "--since",
@@ -57,23 +61,43 @@ final class LandedSince {
     }
 
     /// Up to a cut that is taken now. One that began before `--until` may have landed at any later time.
-    Stream<LandedTransaction> read(Landfall landfall, Instant from) {
-        long now = landfall.async()
+    ///
+    /// @param token the ID of the one that they must have, or empty
+    /// @param hidden is given those that may have that token and label, for all that the caller may see
+    /// @return why their times may have chosen wrongly, if they may
+    Optional<String> read(
+            Landfall landfall,
+            Instant from,
+            String token,
+            Consumer<LandedTransaction> chosen,
+            Consumer<LandedTransaction> hidden) {
+        CutResponse now = landfall.async()
                 .takeCut(CutRequest.newBuilder().setFollow(true).build())
-                .join()
-                .getNumber();
-        return eventsFrom(landfall, from)
-                .takeWhile(event -> !event.hasResolved() || event.getResolved() < now)
-                .filter(ClusterEvent::hasTransaction)
-                .map(ClusterEvent::getTransaction)
-                .filter(landed -> covers(landed.getOutcome().getTime())
-                        && (label.isEmpty() || landed.getOutcome().getLabel().equals(label)));
+                .join();
+        ClockSteps steps = new ClockSteps(from, until);
+        eventsFrom(landfall, from)
+                .takeWhile(event -> !event.hasResolved() || event.getResolved() < now.getNumber())
+                .forEachOrdered(event -> {
+                    steps.see(instantOf(event.getTime()), event.hasResolved());
+                    LandedTransaction landed = event.getTransaction();
+                    Outcome outcome = landed.getOutcome();
+                    if (!event.hasTransaction() || !covers(outcome.getTime())) {
+                        return;
+                    }
+                    if (landed.getWithheldParts() > 0 && !(label.isEmpty() && token.isEmpty())) {
+                        hidden.accept(landed);
+                    } else if ((label.isEmpty() || outcome.getLabel().equals(label))
+                            && (token.isEmpty() || outcome.getBy().equals(token))) {
+                        chosen.accept(landed);
+                    }
+                });
+        return steps.doubt(instantOf(now.getTime()));
     }
 
     /// The stream starts by the clock that dates cuts, and outcomes are dated by others.
     private Stream<ClusterEvent> eventsFrom(Landfall landfall, Instant from) {
         try {
-            return landfall.followCluster(requestFrom(from.minus(CLOCKS_DIFFER_BY)));
+            return landfall.followCluster(requestFrom(from.minus(ClockSteps.CLOCKS_DIFFER_BY)));
         } catch (LandfallException e) {
             if (e.code() != Status.Code.OUT_OF_RANGE) {
                 throw e;
@@ -90,7 +114,11 @@ final class LandedSince {
     }
 
     boolean covers(Timestamp time) {
-        Instant instant = Instant.ofEpochSecond(time.getSeconds(), time.getNanos());
+        Instant instant = instantOf(time);
         return (since == null || !instant.isBefore(since)) && (until == null || instant.isBefore(until));
+    }
+
+    private static Instant instantOf(Timestamp time) {
+        return Instant.ofEpochSecond(time.getSeconds(), time.getNanos());
     }
 }

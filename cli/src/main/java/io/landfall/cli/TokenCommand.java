@@ -247,7 +247,7 @@ final class TokenCommand {
     }
 
     /// Its address may have been given to another node, of any cluster.
-    private static boolean stillRuns(Admins admins, NodeInfo retired, String cluster) {
+    static boolean stillRuns(Admins admins, NodeInfo retired, String cluster) {
         try {
             return admins.status(retired.getApi(), false)
                     .filter(status -> status.getCluster().equals(cluster)

@@ -1,14 +1,19 @@
 package io.landfall.cli;
 
+import io.landfall.api.LandedTransaction;
 import io.landfall.backup.BackedUpValues;
 import io.landfall.client.Landfall;
 import io.landfall.undo.Names;
 import io.landfall.undo.OldValues;
 import io.landfall.undo.Undo;
+import io.landfall.undo.Verdict;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -62,8 +67,9 @@ final class UndoCommand implements Callable<Integer> {
             throw misused("--key-file and --endpoint go with --backup");
         }
         try (Landfall landfall = connection.open()) {
-            List<String> chosen = since == null ? ids : labelled(landfall, since);
-            if (chosen.isEmpty()) {
+            Set<String> hidden = new LinkedHashSet<>();
+            List<String> chosen = since == null ? ids : labelled(landfall, since, hidden);
+            if (chosen.isEmpty() && hidden.isEmpty()) {
                 throw new IllegalStateException("no transaction with that label has landed in that time");
             }
             OldValues oldValues = backup == null
@@ -79,15 +85,26 @@ final class UndoCommand implements Callable<Integer> {
             } else {
                 undo.plan(report);
             }
+            hidden.forEach(name -> report.accept(new Verdict.Refused(name, LandedSince.WHY_HIDDEN)));
             System.err.println(report.summary(apply));
             return report.anyRefused() ? 1 : 0;
         }
     }
 
-    private List<String> labelled(Landfall landfall, Instant since) {
-        return landed.read(landfall, since)
-                .map(each -> Names.withoutRepairs(each.getOutcome().getId()))
-                .toList();
+    /// @param hidden gets the names of those that may have the label
+    private List<String> labelled(Landfall landfall, Instant since, Set<String> hidden) {
+        List<String> names = new ArrayList<>();
+        Optional<String> doubt =
+                landed.read(landfall, since, "", each -> names.add(nameOf(each)), each -> hidden.add(nameOf(each)));
+        if (doubt.isPresent()) {
+            throw new IllegalStateException(
+                    doubt.get() + ". Nothing has been undone. You can also name the transactions");
+        }
+        return names;
+    }
+
+    private static String nameOf(LandedTransaction landed) {
+        return Names.withoutRepairs(landed.getOutcome().getId());
     }
 
     private ParameterException misused(String why) {

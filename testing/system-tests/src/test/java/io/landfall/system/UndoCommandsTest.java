@@ -2,6 +2,7 @@ package io.landfall.system;
 
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.landfall.api.Entry;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -222,6 +224,53 @@ class UndoCommandsTest {
         assertThat(cluster.as("admin", "audit", "--only=writes", "--since=2020-01-01T00:00:00Z")
                         .error())
                 .contains("feed");
+    }
+
+    @Test
+    void aTokenThatCannotSeeALabelIsToldSoAndATransactionWithoutKeysIsListed() {
+        cluster.createToken("globex", "write:globex.");
+        Stream.of("globex.shared", "hidden").forEach(admin::createCollection);
+        Draft both = new Draft().put("globex.shared", "k", "x").put("hidden", "k", "x");
+        commit(admin, both.atomic().toBuilder("both").setLabel("wide").build());
+        Transaction.Builder check = Transaction.newBuilder().setId("only-checks");
+        check.addPartsBuilder()
+                .setCollection("globex.shared")
+                .addChecksBuilder()
+                .setKey("none")
+                .setRevision(0);
+        commit(admin, check.build());
+
+        assertThat(audit("admin", "--only=writes", "--collection=globex.shared")
+                        .succeeded()
+                        .out())
+                .containsPattern("only-checks\\S* +globex.shared +\\(none\\)");
+        for (String filter : List.of("--label=wide", "--token=0123456789abcdef")) {
+            Command.Result narrow = audit("globex", "--only=writes", "--collection=globex.shared", filter);
+            assertThat(narrow.err()).containsPattern("both\\S* may be missing");
+            assertThat(narrow.exit()).isEqualTo(1);
+        }
+        Command.Result undo =
+                cluster.as("globex", "undo", "--label=wide", "--since", began, "--collection=globex.shared", "--apply");
+        assertThat(undo.out()).contains("both: refused");
+        assertThat(undo.exit()).isEqualTo(1);
+    }
+
+    @Test
+    void aTokenThatMayNotWriteWhatAJobWroteCannotTakeTheNamesOfItsUndos() {
+        Stream.of("rates", "acme.own").forEach(admin::createCollection);
+        String job = UUID.randomUUID().toString();
+        try (Landfall tenant = cluster.connectAs("acme")) {
+            Draft own = new Draft().put("acme.own", "k", "x");
+            assertThatThrownBy(() -> tenant.submit(own.build(job + "~undo"))).hasMessageContaining("an undo's name");
+            commit(admin, new Draft().put("rates", "rate", "wrong").build(job));
+            for (String id : List.of(job + "~undo", job + "~undo~2", job + "~undo~undo")) {
+                assertThatThrownBy(() -> tenant.submit(own.build(id))).hasMessageContaining("an undo's name");
+                assertThatThrownBy(() -> tenant.resolve(id)).hasMessageContaining("an undo's name");
+            }
+        }
+
+        cluster.as("admin", "undo", job, "--apply", PATIENT).succeeded();
+        assertThat(texts("rates")).isEmpty();
     }
 
     private static Command.Result audit(String token, Object... more) {

@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +53,8 @@ public final class AuditTrail {
     /// Since this process began.
     private final AtomicInteger unwritten = new AtomicInteger();
 
+    private volatile LongSupplier clock = System::currentTimeMillis;
+
     public AuditTrail(Path folder) {
         this(folder, USUAL_FULL_BYTES);
     }
@@ -71,6 +74,11 @@ public final class AuditTrail {
         this.disk = disk;
     }
 
+    /// An audit chooses calls by their times, so no one node's clock should date them.
+    public void dateBy(LongSupplier agreedMillis) {
+        clock = agreedMillis;
+    }
+
     /// Any thread may call.
     public synchronized void add(AdminCall.Builder call) {
         if (!(folder instanceof Path into)) {
@@ -81,8 +89,7 @@ public final class AuditTrail {
             return;
         }
         waitingByToken.add(call.getBy());
-        waiting.add(
-                call.setTime(Timestamps.fromMillis(System.currentTimeMillis())).build());
+        waiting.add(call.setTime(Timestamps.fromMillis(clock.getAsLong())).build());
         if (waiting.size() == 1) {
             disk.execute(() -> append(into, takeWaiting()));
         }
