@@ -204,6 +204,10 @@ class ConvoyRecoveryTest {
         silenceB();
         loseTheLeader();
         scene.pass(20);
+        assertThat(waits())
+                .as("it had joined")
+                .flatMap(Convoys.Wait::getWaitingForList)
+                .containsOnly(b);
         scene.world.wires().unmuteAll();
 
         assertCounters(2, 2);

@@ -32,6 +32,11 @@ final class GatedFeatures {
                 """.formatted(name, collection)));
     }
 
+    /// A step of a restore, which only a cluster that is being restored would carry out.
+    static Http.Reply ofVersion17(Http node) {
+        return answered(() -> node.post("/v1/admin/backup", "{\"numberDropped\": {}}"));
+    }
+
     private static Http.Reply answered(Supplier<Http.Reply> call) {
         return Await.present("a majority answers", () -> Optional.of(call.get()).filter(reply -> reply.code() != 503));
     }
