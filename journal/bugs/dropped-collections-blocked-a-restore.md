@@ -8,6 +8,8 @@
 
 **Fix.** From cluster version 17 the directory takes a `Placeholder`: one event that makes a collection dropped and removed, with no member on any node. `import` and `cluster up --restore` use the same code. Two searches of the catalog that took quadratic time are now tables.
 
+With 25,000 dropped collections, on four busy cores, the backup took 46 s and the restore 12 s. The export of one node wrote about ten files a second, one for each of them, and five nodes' files would not have fitted on the command line of `import`. Those whose groups were removed now share one file, `_dropped.jsonl`. Leaving them to `_ledger.jsonl` would have let an import of keys alone bring one back from a node that lagged.
+
 An early cut had the same trouble from the other side, since collections that were created after it come back empty. A backup does not record when a collection was created, but those above the highest that the cut knows were empty or absent, in order of creation. Of those that have been dropped since, the first 100 come back, and the restore counts the rest.
 
 | Not chosen | Why |

@@ -65,6 +65,10 @@ record ExportFile(
     /// In place of a collection's name, for the file that has the ledger and the catalog. No collection can have it.
     static final String LEDGER = "_ledger";
 
+    /// The same, for the file that lists the dropped collections whose groups were removed, each as a target. A
+    /// cluster may have had more of those than a command line has room for.
+    static final String DROPPED = "_dropped";
+
     /// Raft's own rule for which of two logs is the more up to date. Of two that are level, each run takes the same.
     static final Comparator<ExportFile> BY_LOG_END = Comparator.comparing(
                     (ExportFile file) -> file.origin,
@@ -210,6 +214,10 @@ record ExportFile(
 
     boolean isLedger() {
         return origin.collection.equals(LEDGER);
+    }
+
+    boolean listsDrops() {
+        return origin.collection.equals(DROPPED);
     }
 
     int group() {

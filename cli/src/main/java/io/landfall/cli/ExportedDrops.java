@@ -29,6 +29,10 @@ final class ExportedDrops {
     }
 
     private void consider(ExportFile file) {
+        if (file.listsDrops()) {
+            file.facts(UnderWay.Target.class).forEach(removed -> add(removed.group(), removed.name(), 0));
+            return;
+        }
         file.facts(UnderWay.Directory.class).forEach(directory -> consider(directory.catalog()));
         file.facts(UnderWay.Target.class).forEach(target -> namesakes.add(target.group(), target.name()));
         if (file.origin().collection().equals(ExportFile.LEDGER)

@@ -93,6 +93,10 @@ final class Importer {
         private Map<ByteString, Put> expiries = new HashMap<>();
         private int batchBytes;
         private int deferredBytes;
+
+        /// Where the batch's second and later transactions begin, if its deferred expiries do not fit in one.
+        private List<Integer> splits = new ArrayList<>();
+
         private long batched;
 
         private Target(String collection, String namePrefix, PartMaker parts) {
@@ -120,12 +124,31 @@ final class Importer {
         }
 
         /// Until every key is loaded, a counter has the longest `ttl`. A lapse's add keeps that, and any other write
-        /// ends it or is refused. It does not move the batch's end, so it has its adds only while they fit.
+        /// ends it or is refused. It does not move the batch's end.
         void addCounter(Entry entry, Put expiry) {
             add(entry);
+            if (deferredBytes > 0 && deferredBytes + expiry.getSerializedSize() > DEFERRED_BYTES) {
+                splits.add(batch.size() - 1);
+                deferredBytes = 0;
+            }
             deferredBytes += expiry.getSerializedSize();
-            Put.Builder deferred = deferredBytes <= DEFERRED_BYTES ? expiry.toBuilder() : Put.newBuilder();
-            expiries.put(entry.getKeyBytes(), deferred.setTtl(DEFERRED_TTL).build());
+            expiries.put(
+                    entry.getKeyBytes(), expiry.toBuilder().setTtl(DEFERRED_TTL).build());
+        }
+
+        /// The batch's own name lands last, so it still says that all of the batch has.
+        private Landing landInPieces(
+                String name, List<Entry> entries, Map<ByteString, Put> expiries, List<Integer> ends) {
+            int start = 0;
+            if (!ends.isEmpty() && landfall.fate(name).filter(Fate::landed).isEmpty()) {
+                for (int end : ends) {
+                    List<Entry> piece = entries.subList(start, end);
+                    var _ = land(collection, name + "-" + end, () -> parts.make(piece, expiries));
+                    start = end;
+                }
+            }
+            List<Entry> rest = entries.subList(start, entries.size());
+            return land(collection, name, () -> parts.make(rest, expiries));
         }
 
         private void send() {
@@ -134,17 +157,18 @@ final class Importer {
             }
             List<Entry> entries = batch;
             Map<ByteString, Put> ofEntries = expiries;
+            List<Integer> ends = splits;
             String name = namePrefix + (batched + 1) + "-" + (batched + entries.size());
             awaitAllBut(BATCHES_IN_FLIGHT - 1);
             inFlight.add(new Sent(
                     this,
                     entries,
                     CompletableFuture.supplyAsync(
-                            () -> land(collection, name, () -> parts.make(entries, ofEntries)),
-                            Thread::startVirtualThread)));
+                            () -> landInPieces(name, entries, ofEntries, ends), Thread::startVirtualThread)));
             batched += entries.size();
             batch = new ArrayList<>();
             expiries = new HashMap<>();
+            splits = new ArrayList<>();
             batchBytes = 0;
             deferredBytes = 0;
         }

@@ -7,12 +7,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
+import io.landfall.api.ChangesRequest;
 import io.landfall.api.Entry;
+import io.landfall.api.Write;
 import io.landfall.client.Landfall;
 import io.landfall.client.Outcome;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -129,6 +132,18 @@ class ImportExpiriesTest {
         String firstBatch = last.getTransaction().replaceAll("ttl-(import-[0-9a-f]+)-.*", "$1-1-1000");
         assertThat(landfall.fate(firstBatch))
                 .hasValueSatisfying(fate -> assertThat(fate.landed()).isTrue());
+
+        var changes = ChangesRequest.newBuilder().setCollection("ring").setDetail(true);
+        List<Write> writes = new ArrayList<>();
+        for (var page = landfall.changes(changes.build());
+                page.getChangesCount() > 0;
+                page = landfall.changes(changes.setCursor(page.getCursor()).build())) {
+            page.getChangesList().forEach(change -> writes.addAll(change.getWritesList()));
+        }
+        assertThat(writes)
+                .as("only a key's adds keep another write from cancelling them")
+                .hasSize(2000)
+                .allMatch(write -> write.getExpiry().getOnExpiryCount() == 3);
     }
 
     /// An earlier release let a put drop a reservation's adds.
