@@ -236,7 +236,7 @@ function runningTwice(answer: JsonObject): Client {
     page: async () => {
       if (pages++ > 0) {
         await once(closed.signal, "abort");
-        throw new LandfallError(status.UNAVAILABLE, "closed");
+        return fromJson(AnswerSchema, { [Object.keys(answer)[0]!]: {} });
       }
       return fromJson(AnswerSchema, answer);
     },

@@ -3,7 +3,6 @@ package io.landfall.core.model;
 import io.landfall.core.wire.Bytes;
 import java.util.HexFormat;
 import java.util.OptionalInt;
-import java.util.regex.Pattern;
 
 /// The names of the transactions that end timers. Each ends in a UUIDv7, which the timers' group, its leader's term
 /// and a count make unique.
@@ -14,15 +13,15 @@ public final class LapseNames {
             + ")[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-8[0-9a-f]{3}-[0-9a-f]{12}";
 
     private static final Bytes PREFIX = Bytes.of(Timer.ANY_LAPSE_PREFIX);
-    private static final Pattern RESERVED = Pattern.compile("(?:" + Timer.LAPSE_PREFIX + "|" + Timer.ANY_LAPSE_PREFIX
-            + ")\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+    private static final String RESERVED = "(?:" + Timer.LAPSE_PREFIX + "|" + Timer.ANY_LAPSE_PREFIX
+            + ")\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
 
     private LapseNames() {}
 
     /// Whether a reader of changes would take it for a lapse's. That goes for any UUID, or a program's names would
     /// be refused only now and then.
     public static boolean isReserved(Bytes name) {
-        return name.startsWith(PREFIX) && RESERVED.matcher(name.toString()).matches();
+        return name.startsWith(PREFIX) && name.toString().matches(RESERVED);
     }
 
     /// @param isTimed whether a retention covers its outcome
