@@ -184,7 +184,8 @@ class SmallRequestsTest {
             }
         }
 
-        assertThat(recorded).containsExactly("ERASE a", "DROP_COLLECTION a");
+        // A dropped collection still has something to erase.
+        assertThat(recorded).containsExactly("ERASE a", "DROP_COLLECTION a", "ERASE a");
     }
 
     @Test
