@@ -86,7 +86,7 @@ With nodes on three cores, a tester's overload left at most 4 s between cuts. It
 - A pool is for a cell. One overloaded loop that most calls avoid looks like a key's line, so its calls queue there until they time out.
 - A node that serves only tentative reads gets no samples. Only its loans, and the door of the node that takes the submits, bound what it starts.
 - The two changes after the benchmark have not been timed, nor have the tester's.
-- A burst of parked calls passes the door at one pool for each lease, and sound calls wait behind it.
+- Parked calls that have begun, by reading first, pass the door at two pools for each lease, and other such calls wait behind them. [New work no longer does](bugs/parked-calls-got-sound-ones-refused.md).
 - If all late calls were untimed and cost three times as much, as in a client's former test, the pool would let in one pool for each 200 ms and never recover. We saw that only in a model.
 - On loopback a node always counts as short of cores. If a busy host keeps its calls over 120 ms for seconds, its pool falls to 24, where the old allowance stopped at 256.
 - An overload can still get a node shunned for being late.

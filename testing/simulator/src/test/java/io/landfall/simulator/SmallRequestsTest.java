@@ -223,6 +223,17 @@ class SmallRequestsTest {
         assertThat(given).containsExactly("all but " + submit.getSubmit().getSerializedSize(), "place");
     }
 
+    @Test
+    void aCutThatNamesACollectionManyTimesHasItsRevisionsOnce() {
+        Call.Builder cut = Call.newBuilder();
+        cut.getCutBuilder().addAllCollections(List.of("a", "b", "a"));
+
+        var found = answerTo(cut).getCut().getCollectionsList();
+
+        assertThat(found).map(each -> each.getCollection()).containsExactly("a", "b", "a");
+        assertThat(found.getLast()).isSameAs(found.getFirst());
+    }
+
     private boolean leaveAt(boolean now) {
         if (now) {
             tenant.leave();

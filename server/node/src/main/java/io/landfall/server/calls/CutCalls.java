@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.grpc.Status;
 import io.landfall.api.Answer;
+import io.landfall.api.CollectionCut;
 import io.landfall.api.CutRequest;
 import io.landfall.api.CutResponse;
 import io.landfall.core.directory.Catalog;
@@ -20,6 +21,7 @@ import io.landfall.core.model.Retention;
 import io.landfall.replication.loop.Loop;
 import io.landfall.server.catalog.CatalogCache;
 import io.landfall.server.common.ApiException;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -83,12 +85,18 @@ final class CutCalls {
     /// @param known the catalog by which the names became groups
     private CutResponse.Builder describe(CutRequest request, List<Integer> groups, Taken taken, Catalog known) {
         CutResponse.Builder response = CutResponse.newBuilder().setTime(OutcomeMapper.time(taken.cut.millis()));
+        // A name may be repeated thousands of times, and nothing is charged for the answer until it is whole.
+        Map<Integer, CollectionCut> shared = new HashMap<>();
         for (int i = 0; i < groups.size(); i++) {
+            String name = request.getCollections(i);
             Included included = requireNonNull(taken.revisions.get(groups.get(i)));
-            response.addCollectionsBuilder()
-                    .setCollection(request.getCollections(i))
-                    .setThrough(included.through())
-                    .addAllAlso(included.also());
+            response.addCollections(shared.computeIfAbsent(
+                    groups.get(i),
+                    _ -> CollectionCut.newBuilder()
+                            .setCollection(name)
+                            .setThrough(included.through())
+                            .addAllAlso(included.also())
+                            .build()));
         }
         return request.getFollow()
                 ? response.setNumber(taken.cut.number())

@@ -137,6 +137,10 @@ final class CreditPool {
         return lentLately * LOAN_NANOS / AVERAGED_NANOS;
     }
 
+    long leaseNanos() {
+        return leaseNanos;
+    }
+
     boolean hasRoom(boolean goesFirst) {
         return used() < (goesFirst ? OVERDRAFT * size : size);
     }

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 ///
 /// Work that has begun goes first, since it may hold turns. So does the work of a tenant that has been passed over, or
 /// others could shut it out with such calls. A modest tenant has a reserve besides. Within each line, tenants take
-/// turns, and so do a tenant's connections.
+/// turns, and so do a tenant's connections. New work for groups that are silent goes last, since it would only
+/// hold its credits until they lapse.
 ///
 /// Invariant: a line is empty while its pool has room for it.
 public final class Door {
@@ -59,6 +60,7 @@ public final class Door {
         private boolean goesFirst;
         private @Nullable FairQueue<Entrant> line;
         private long startedNanos;
+        private Silences.@Nullable Spell spell;
 
         /// @param cells those that it needs, each once
         /// @param bytes the size of its request
@@ -75,6 +77,9 @@ public final class Door {
 
         /// It has waited, and has either its credits or no more time. This runs under the door's lock, on any thread.
         protected abstract void waited(boolean admitted);
+
+        /// Equal for calls that need the same collections.
+        protected abstract Object groups();
 
         public final long waitedNanos() {
             return startedNanos - arrivedNanos;
@@ -109,6 +114,7 @@ public final class Door {
         final FairQueue<Entrant> first = new FairQueue<>();
         final FairQueue<Entrant> rest = new FairQueue<>();
 
+        final FairQueue<Entrant> last = new FairQueue<>();
         long startsSinceNew;
 
         Cell(CreditPool pool) {
@@ -126,6 +132,7 @@ public final class Door {
     private final IntSupplier ownCell;
     private final ThrottleReporter throttles;
     private final Shares shares;
+    private final Silences silences = new Silences();
     private final LatencyBaselines[] baselines = new LatencyBaselines[Path.values().length];
     private final Map<Integer, Cell> byNumber = new HashMap<>();
     private final List<Cell> cells = new ArrayList<>();
@@ -205,6 +212,10 @@ public final class Door {
     }
 
     private synchronized void giveBack(Entrant entrant, boolean loan, long nowNanos) {
+        if (entrant.spell != null) {
+            long leaseNanos = cell(entrant.cells[0], nowNanos).pool.leaseNanos();
+            silences.ended(entrant.spell, entrant.tookNanos(nowNanos) < leaseNanos);
+        }
         for (int i = 0; i < entrant.cells.length; i++) {
             Cell cell = cell(entrant.cells[i], nowNanos);
             cell.pool.giveBack(entrant.batches[i], entrant.credits, loan, nowNanos);
@@ -285,16 +296,25 @@ public final class Door {
     private void advance(Cell cell, long nowNanos) {
         cell.pool.advance(nowNanos);
         admit(cell.modest, cell, at -> at.pool.hasReserve(), nowNanos);
-        admit(cell.rest, cell, at -> at.isTurnOfNew() && at.pool.hasRoom(true), nowNanos);
+        admitNew(cell, at -> at.isTurnOfNew() && at.pool.hasRoom(true), nowNanos);
         admit(cell.first, cell, at -> at.pool.hasRoom(true), nowNanos);
         admit(cell.modest, cell, at -> at.pool.hasRoom(true), nowNanos);
-        admit(cell.rest, cell, at -> at.pool.hasRoom(at.isTurnOfNew()), nowNanos);
+        admitNew(cell, at -> at.pool.hasRoom(at.isTurnOfNew()), nowNanos);
+    }
+
+    private void admitNew(Cell cell, Predicate<Cell> hasRoom, long nowNanos) {
+        admit(cell.rest, cell, hasRoom, nowNanos);
+        admit(cell.last, cell, hasRoom, nowNanos);
     }
 
     /// A call that lacks another cell's credit moves to that cell's line.
     private void admit(FairQueue<Entrant> line, Cell cell, Predicate<Cell> hasRoom, long nowNanos) {
         while (!line.isEmpty() && hasRoom.test(cell) && line.poll(_ -> true) instanceof Entrant next) {
-            if (startOrQueue(next, nowNanos)) {
+            if (line.equals(cell.rest) && silences.isSilentSince(next.groups(), nowNanos - cell.pool.leaseNanos())) {
+                next.line = cell.last;
+                cell.last.add(next.client, next);
+            } else if (startOrQueue(next, nowNanos)) {
+                next.spell = next.goesFirst ? null : silences.started(next.groups(), nowNanos);
                 waiting.remove(next);
                 lateEntrant = next.waitedNanos() > TARGET_NANOS ? next : lateEntrant;
                 next.waited(true);

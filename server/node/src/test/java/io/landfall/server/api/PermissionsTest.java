@@ -67,6 +67,18 @@ class PermissionsTest {
     }
 
     @Test
+    void aTokenThatIsBoundToSomeIdsTakesAndEndsTurnsOnlyUnderThose() throws Exception {
+        String shop = secured.bearer("shop-", "write:orders-");
+        String path = "/v1/collections/orders-1/read";
+        for (String turn :
+                List.of("'turn': {'name': '%s'}", "'turn': {'name': '%s', 'release': true}", "'run': {'name': '%s'}")) {
+            String read = "{'keys': ['k'], " + turn + "}";
+            assertThat(post(path, shop, read.formatted("billing-1"))).isEqualTo(PERMISSION_DENIED);
+            assertThat(post(path, shop, read.formatted("shop-1"))).isEqualTo(OK);
+        }
+    }
+
+    @Test
     void whatAKeyGivesBackIsShownOnlyWhereTheTokenMayRead() throws Exception {
         String expiry = "expiry { on_expiry { collection: 'orders-2' key: 'seen' }"
                 + " on_expiry { collection: 'invoices' key: 'secret' } }";

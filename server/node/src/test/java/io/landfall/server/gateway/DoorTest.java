@@ -3,7 +3,6 @@ package io.landfall.server.gateway;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.landfall.api.Call;
@@ -41,6 +40,7 @@ class DoorTest {
 
     private final class Caller extends Door.Entrant {
         private final Consumer<Caller> start;
+        private final String groups = nextGroups;
         boolean started;
         boolean refused;
         long delayMillis = -1;
@@ -51,6 +51,11 @@ class DoorTest {
             if (door.enter(this, nowNanos)) {
                 waited(true);
             }
+        }
+
+        @Override
+        protected Object groups() {
+            return groups;
         }
 
         @Override
@@ -75,6 +80,7 @@ class DoorTest {
             new PriorityQueue<>(Comparator.comparingLong(Timer::dueNanos).thenComparingLong(Timer::order));
     private long nowNanos;
     private long order;
+    private String nextGroups = "usual";
     private double coreShortage = 1;
     private long busyUntilNanos;
 
@@ -321,13 +327,39 @@ class DoorTest {
                 .hasValue(0);
     }
 
-    /// See "A burst of calls to a collection that cannot commit" among the known issues.
     @Test
-    void knownIssueASoundCallIsRefusedBehindABurstOfParkedOnes() {
-        unanswered(GREEDY, OWN, Work.NEW, 4_000);
+    void aSoundCallStartsAheadOfABurstOfParkedOnes() {
+        nextGroups = "dead";
+        List<Caller> parked = unanswered(GREEDY, OWN, Work.NEW, 4_000);
+        nextGroups = "sound";
         Caller sound = new Caller(GREEDY, OWN, Work.NEW, 0, 10_000, call -> call.commitAfter(10 * MS, 0));
         pass(2_000);
-        assertThatThrownBy(() -> assertThat(sound.started).isTrue()).isInstanceOf(AssertionError.class);
+        assertThat(sound.started).isTrue();
+        assertThat(started(parked)).as("they still get what others leave").isGreaterThan(4 * FIRST);
+    }
+
+    @Test
+    void noSoundCallIsRefusedWhileCallsToADeadCollectionKeepComingAndTimingOut() {
+        List<Caller> sound = new ArrayList<>();
+        for (int millis = 0; millis < 8_000; millis++) {
+            nextGroups = "dead";
+            for (int i = 0; i < 4; i++) {
+                var _ = new Caller(
+                        GREEDY,
+                        OWN,
+                        Work.NEW,
+                        0,
+                        2_000,
+                        call -> loop.schedule(2_000 * MS, () -> door.leave(call, nowNanos)));
+            }
+            nextGroups = "sound";
+            if (millis % 4 == 0) {
+                sound.add(new Caller(GREEDY, OWN, Work.NEW, 0, 10_000, call -> call.commitAfter(10 * MS, 0)));
+            }
+            pass(1);
+        }
+        pass(2_000);
+        assertThat(sound).allMatch(call -> call.started);
     }
 
     @Test
