@@ -6,7 +6,7 @@
 
 **The cause.** A delete copies a key's first value into the history, and the old row stays until its family of keys is rewritten. The budget took a delete to need no room, and kept only the room for one rewrite. The store made the copies whatever was free.
 
-**The fix.** The room for one rewrite is enough, if it is used by one write at a time. A write displaces at most its own family, and every byte that it copies is one that the rewrite need not write. So `RoomWaits` lets copies go on freely while that room is untouched. Beyond it, the store first rewrites what is dead, and then lets one write through. A write that still does not fit waits, and only its own group waits behind it. Its copies are skipped once their revisions are pruned or the member closes, so a drop gets through.
+**The fix.** The room for one rewrite is enough, if it is used by one write at a time. A write displaces at most its own family, and every byte that it copies is one that the rewrite need not write. So `RoomWaits` lets copies go on freely while that room is untouched. Beyond it, the store first rewrites what is dead, and then lets one write through. A write that still does not fit waits, and only its own group waits behind it. Its copies are skipped once their revisions are pruned or the member closes, so a retention or a drop gets through. Those that a crash has left are not made again.
 
 Displaced bytes now count as dead space exactly. Samples had missed short puts over long rows. The sweeps of erasures and of timers wait for room in the same way, and the history is rewritten in slices that fit.
 

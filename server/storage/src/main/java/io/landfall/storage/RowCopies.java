@@ -39,9 +39,9 @@ final class RowCopies {
             this.end = end;
         }
 
-        void copy(AtomicLong allowedBytes) {
+        void copy(AtomicLong allowedBytes, boolean isInItsLane) {
             PendingWrite write = new PendingWrite();
-            for (long start = System.nanoTime(); next < end && copyNext(write, allowedBytes); ) {
+            for (long start = System.nanoTime(); next < end && copyNext(write, allowedBytes, isInItsLane); ) {
                 next++;
                 if (write.rows().size() >= WRITE_AFTER_BYTES) {
                     buffers.write(prefix.group(), write.rows(), 0);
@@ -54,7 +54,7 @@ final class RowCopies {
             buffers.write(prefix.group(), write.rows(), 0);
         }
 
-        private boolean copyNext(PendingWrite write, AtomicLong allowedBytes) {
+        private boolean copyNext(PendingWrite write, AtomicLong allowedBytes, boolean isInItsLane) {
             Copy copy = copies.get(next);
             if (!isNeeded(copy)) {
                 return true;
@@ -65,11 +65,14 @@ final class RowCopies {
                 String reason = "group " + prefix.group() + " failed to save: it lacks a row that it was to copy";
                 throw database.fail(new StoreFailure(StoreFailure.Kind.OTHER, reason, null));
             }
-            long bytes = copy.historyKey.length + row.length;
-            if (allowedBytes.getAndUpdate(left -> left < bytes ? left : left - bytes) < bytes) {
-                return false;
+            // A crash may have left it. To ask would slow the usual save, which never leaves its lane.
+            if (isInItsLane || !database.has(Table.HISTORY, prefix, copy.historyKey)) {
+                long bytes = copy.historyKey.length + row.length;
+                if (allowedBytes.getAndUpdate(left -> left < bytes ? left : left - bytes) < bytes) {
+                    return false;
+                }
+                write.put(Table.HISTORY, copy.historyKey, row);
             }
-            write.put(Table.HISTORY, copy.historyKey, row);
             storedBytes += buffered == null ? copy.key.length + row.length : 0;
             return true;
         }
@@ -121,17 +124,17 @@ final class RowCopies {
 
     /// Says whether it got any further.
     ///
-    /// @param usesCaller whether the caller's thread takes a share, which it should only if a hang there is noticed
-    boolean round(long mostBytes, boolean usesCaller) {
+    /// @param isInItsLane the caller's thread then takes a share, since a hang there is noticed
+    boolean round(long mostBytes, boolean isInItsLane) {
         int before = reached();
         AtomicLong allowedBytes = new AtomicLong(Math.min(mostBytes, MOST_ROUND_BYTES));
         List<Share> left =
                 shares.stream().filter(share -> share.next < share.end).toList();
         List<CompletableFuture<Void>> others = left.stream()
-                .skip(usesCaller ? 1 : 0)
-                .map(share -> CompletableFuture.runAsync(() -> share.copy(allowedBytes), threads))
+                .skip(isInItsLane ? 1 : 0)
+                .map(share -> CompletableFuture.runAsync(() -> share.copy(allowedBytes, isInItsLane), threads))
                 .toList();
-        left.stream().limit(usesCaller ? 1 : 0).forEach(share -> share.copy(allowedBytes));
+        left.stream().limit(isInItsLane ? 1 : 0).forEach(share -> share.copy(allowedBytes, isInItsLane));
         others.forEach(CompletableFuture::join);
         return reached() > before;
     }

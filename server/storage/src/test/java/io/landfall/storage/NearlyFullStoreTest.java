@@ -95,6 +95,19 @@ class NearlyFullStoreTest {
     }
 
     @Test
+    void theCopiesThatACrashHasLeftNeedNoRoomAgain() {
+        fill(1, 200);
+        store.write(1, rows -> IntStream.range(0, 180).forEach(row -> rows.copyToHistory(key(row), key(row))))
+                .join();
+        leaveFree(KEPT_BYTES + 5 * MB);
+
+        store.write(1, displacing(200, false)).join();
+
+        assertHistoryHas(1, 200);
+        assertThat(leastFree.get()).isPositive();
+    }
+
+    @Test
     void writesThatWaitEndOnceTheirCopiesAreNotNeeded() {
         fill(1, 100);
         fill(2, 100);
