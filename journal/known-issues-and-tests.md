@@ -16,8 +16,6 @@ An entry that is not named below has a test that runs and is expected to fail, s
 - `status` can call a node unreachable in a storm of new connections.
 - Calls wait after an upgrade or a restore if very many keys expire.
 - Nothing can read the saved rows of a group if some of them are damaged.
-- A node's log is not trimmed while a busy group waits for its damaged state.
-- A node does not check for room before it writes a copy to `set-aside/`.
 - A second failure costs seconds while a node is still catching up.
 - A node does not start with `-Xshare:off`.
 

@@ -141,19 +141,27 @@ final class RoomWaits implements Runnable {
         }
     }
 
-    /// A merge that is running may have the room that this takes, and is hurried.
+    /// The room that this takes may be with a merge, which is hurried, or in files that are about to be deleted.
     private void winBackTheRoom() {
         BooleanSupplier isAmple = () -> {
             meter.measure();
             return meter.ampleBytes() > 0;
         };
         while (!Thread.currentThread().isInterrupted()) {
-            boolean isMerging = database.room().reservedBytes() > 0;
-            if (reclaimer.makeRoom(isAmple) || !(isMerging || database.room().reservedBytes() > 0)) {
+            boolean wasMerging = database.room().reservedBytes() > 0;
+            long deadBytes = deadKeyBytes();
+            if (reclaimer.makeRoom(isAmple)
+                    || !(wasMerging || database.room().reservedBytes() > 0 || deadKeyBytes() < deadBytes)) {
                 return;
             }
             database.backgroundRate().await(() -> LockSupport.parkNanos(PAUSE.toNanos()));
         }
+    }
+
+    private long deadKeyBytes() {
+        return database.families().of(Store.Table.KEYS).stream()
+                .mapToLong(database.deadSpace()::of)
+                .sum();
     }
 
     /// They may be of a group that is about to give its space back.

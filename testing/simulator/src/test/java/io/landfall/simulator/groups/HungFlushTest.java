@@ -84,6 +84,18 @@ class HungFlushTest {
 
     @Test
     void entriesThatWereLeftInTheLogAreWrittenAgainWhileTheirMemberAwaitsItsState() throws IOException {
+        trimWhileAMemberAwaitsItsState(9 << 20);
+    }
+
+    /// See "A node's log is not trimmed while a busy group waits for its damaged state" among the known issues.
+    @Test
+    void knownIssueTheyKeepTheLogIfTheyAreTooManyForTheHeap() {
+        assertThatThrownBy(() -> trimWhileAMemberAwaitsItsState(1 << 20))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("the old log is trimmed");
+    }
+
+    private void trimWhileAMemberAwaitsItsState(long mostReplayBytes) throws IOException {
         Cluster cluster = formed();
         int quiet = 3;
         List<Integer> members = List.of(0, 5, 6, 7, 8);
@@ -99,7 +111,7 @@ class HungFlushTest {
         cutThePower(cluster);
         long logged = bytesAfterTheBase(cluster, quiet);
         cluster.machine(0).folder().delete(SimulatedFolder.ROOT.resolve("state"));
-        cluster.mostReplayBytes = 9 << 20;
+        cluster.mostReplayBytes = mostReplayBytes;
         cluster.canSalvage = true;
 
         cluster.boot(0);
