@@ -11,10 +11,12 @@ import io.landfall.server.catalog.CatalogCache;
 import io.landfall.server.common.ApiException;
 import io.landfall.server.group.LocalGroups;
 import io.landfall.server.monitoring.OverviewCollector;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /// Passes on the operator's order to give a dead group up. Nothing undoes that, so a node takes it only if none of the
-/// group's members knows of a leader, and that has lasted longer than an election.
+/// group's members knows of a leader, and that has lasted longer than an election. It asks through a majority of the
+/// directory's nodes, since to a node that is cut off every group looks dead.
 record GiveUpOrders(CatalogCache catalog, OverviewCollector nodes, LocalGroups members, CallRouter calls, Loop loop) {
     private static final int LOOKS = 5;
     private static final long BETWEEN_LOOKS_NANOS = SECONDS.toNanos(1);
@@ -46,8 +48,16 @@ record GiveUpOrders(CatalogCache catalog, OverviewCollector nodes, LocalGroups m
         if (looks == 0) {
             return CompletableFuture.completedFuture(null);
         }
-        return nodes.survey(group.members()).thenCompose(found -> {
-            if (found.getNodesList().stream()
+        List<Integer> witnesses = catalog.get().groups().get(Catalog.DIRECTORY).members();
+        return nodes.survey(group.members(), witnesses).thenCompose(found -> {
+            if (found.size() <= witnesses.size() / 2) {
+                throw new ApiException(
+                        Status.Code.UNAVAILABLE,
+                        "this node is cut off from most of the directory, and cannot tell whether that group is dead,"
+                                + " so nothing was given up: ask another node");
+            }
+            if (found.stream()
+                    .flatMap(survey -> survey.getNodesList().stream())
                     .anyMatch(node -> node.getGroupsCountedList().contains(group.id()))) {
                 throw new ApiException(
                         Status.Code.FAILED_PRECONDITION,

@@ -402,6 +402,48 @@ class GivenUpTest {
         assertThatThrownBy(() -> scene.keys("alive")).hasMessageContaining("is locked by the atomic transaction");
     }
 
+    @Test
+    void knownIssueAShardsLostTransactionLandsIfItsRefusalIsForgotten() {
+        scene.setFaults("stalls { step: PEND collection: 'dead' }");
+        scene.pass(5);
+        Supplier<Answer> answer = scene.start("submit { id: '" + NAME_IN_THE_SECOND_SHARD + "' atomic: true "
+                + addTo("alive") + part("dead", "checks { key: 'n' }") + " }");
+        scene.pass(0.2);
+        int alive = scene.call("create_collection { name: 'alive' }")
+                .getCollection()
+                .getId();
+        scene.silence(alive);
+        scene.pass(4);
+        scene.setFaults("");
+        assertThat(answer.get().getOutcome().getOutcome()).isEqualTo(Outcome.Kind.LOST);
+        scene.pass(5);
+        scene.silence(SECOND_SHARD);
+        scene.cluster.running().forEach(host -> host.machine.crash());
+        scene.world.wires().unmute(alive);
+        scene.cluster.members().forEach(Host::start);
+        scene.pass(30);
+        giveUp("ledger/1");
+        scene.pass(10);
+
+        assertThat(openPartials()).hasSize(1);
+        assertThatThrownBy(() -> assertThat(scene.keys("alive")).containsExactly("n=1"))
+                .hasMessageContaining("n=2");
+    }
+
+    @Test
+    void aNodeThatIsCutOffGivesNothingUp() {
+        Host alone = scene.cluster.host(4);
+        for (int id = 0; id < 4; id++) {
+            scene.world.wires().cut(alone.site(), scene.cluster.host(id).site());
+            scene.world.wires().cut(scene.cluster.host(id).site(), alone.site());
+        }
+        scene.pass(10);
+        CompletableFuture<Void> done = alone.nodeService().giveUp("alive");
+        scene.pass(12);
+
+        assertThat(done).failsWithin(Duration.ZERO).withThrowableThat().withMessageContaining("cut off");
+    }
+
     private void strandAnAtomicTransactionOfTheSecondShard() {
         scene.setFaults("stalls { step: COMMIT }");
         scene.pass(5);

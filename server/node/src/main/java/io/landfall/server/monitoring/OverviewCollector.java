@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Asks every node what it is doing, but only when a client wants an overview. Any thread may call.
@@ -68,9 +69,22 @@ public final class OverviewCollector {
         return CompletableFuture.supplyAsync(this::sharedOverview, loop).thenCompose(shared -> shared);
     }
 
-    /// What a few nodes say of themselves.
-    public CompletableFuture<Survey> survey(List<Integer> nodes) {
-        return CompletableFuture.supplyAsync(() -> askEach(nodes), loop).thenCompose(found -> found);
+    /// What a few nodes say of themselves to each witness. It leaves out the witnesses that do not answer.
+    public CompletableFuture<List<Survey>> survey(List<Integer> nodes, List<Integer> witnesses) {
+        return CompletableFuture.supplyAsync(
+                        () -> all(witnesses.stream()
+                                .map(witness -> through(witness, nodes))
+                                .toList()),
+                        loop)
+                .thenCompose(found -> found)
+                .thenApply(found ->
+                        found.stream().filter(each -> each.getNodesCount() > 0).toList());
+    }
+
+    private CompletableFuture<Survey> through(int witness, List<Integer> nodes) {
+        List<Integer> row =
+                Stream.concat(Stream.of(witness), nodes.stream()).distinct().toList();
+        return ask(witness, row, ROW_PATIENCE_NANOS).thenApply(answer -> answer.orElse(Survey.getDefaultInstance()));
     }
 
     private CompletableFuture<ClusterOverview> sharedOverview() {
