@@ -19,6 +19,7 @@ Writing it once showed two more ways to lose an amount:
 
 - A cancel belonged to the key, and not to one write. After `confirm`, a new `reserve` of that key could be deleted unawares. After a careless delete, `reserve` and `release` cancelled the stored reservation too.
 - A careless delete and a new `reserve` of the same amount folded into a put with the stored adds, which passed for an extension. The counter paid twice and got back once. From cluster version 17 the part's waiver lists such puts, and the leader refuses them as it would the delete.
+  A tester then found that the list changed the fingerprint, so a resend across finalizing was called other content. The fingerprint now leaves it out.
 
 **Cost.** A transaction that writes each key once is sent as before. A conflict is now thrown by `transact`, and not by the second write. Replaced writes count towards the fields of a request, so about 40,000 fit. Adds without bounds are still summed by the client, and have no limit.
 

@@ -7,6 +7,7 @@ import com.google.protobuf.TextFormat;
 import io.landfall.api.Action;
 import io.landfall.api.Call;
 import io.landfall.api.Part;
+import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.ExpiryWaiver;
 import io.landfall.core.wire.Bytes;
 import io.landfall.server.common.ApiException;
@@ -85,6 +86,14 @@ class ReplacedActionsTest {
         assertThat(ExpiryWaiver.of(part.touches()).test(Bytes.of("k"))).isFalse();
     }
 
+    /// Before cluster version 17 the two have the same body, and a resend may span its finalizing.
+    @Test
+    void thatChangesNoFingerprint() {
+        Part.Builder anew = part(RESERVES, "actions { delete {} }");
+        assertThat(submit(anew).header().fingerprint())
+                .isEqualTo(submit(anew.clearReplaced()).header().fingerprint());
+    }
+
     @Test
     void whatNoClientSendsIsRefused() {
         assertConflict("add { key: 'k' }", "actions { put {} }", "follows a put");
@@ -127,11 +136,12 @@ class ReplacedActionsTest {
     }
 
     private static byte[] body(Part.Builder part) {
+        return submit(part).bodies().getFirst();
+    }
+
+    private static ToLedger.Submit submit(Part.Builder part) {
         Call.Builder call = Call.newBuilder();
         call.getSubmitBuilder().setId("t").addParts(part);
-        return RequestChecks.REQUESTS
-                .submit(ClientCall.of(call.build()), RequestChecks.CATALOG)
-                .bodies()
-                .getFirst();
+        return RequestChecks.REQUESTS.submit(ClientCall.of(call.build()), RequestChecks.CATALOG);
     }
 }
