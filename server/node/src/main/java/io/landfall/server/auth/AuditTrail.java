@@ -20,7 +20,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -42,6 +44,7 @@ public final class AuditTrail {
     /// All the files then fit in one answer.
     private static final long USUAL_FULL_BYTES = 1 << 20;
     /// For the disk. No token may have more of them than it leaves free, so a flood loses only its own.
+    /// The first call of each kind waits regardless. Kinds are bounded by the methods and by real collections.
     static final int MOST_WAITING = 4_096;
 
     private final @Nullable Path folder;
@@ -50,6 +53,7 @@ public final class AuditTrail {
 
     private final List<AdminCall> waiting = new ArrayList<>();
     private final Multiset<String> waitingByToken = HashMultiset.create();
+    private final Set<List<String>> waitingKinds = new HashSet<>();
     /// Since this process began.
     private final AtomicInteger unwritten = new AtomicInteger();
 
@@ -84,7 +88,8 @@ public final class AuditTrail {
         if (!(folder instanceof Path into)) {
             return;
         }
-        if (waitingByToken.count(call.getBy()) >= MOST_WAITING - waiting.size()) {
+        boolean isRepeat = !waitingKinds.add(FairSample.kindOf(call));
+        if (isRepeat && waitingByToken.count(call.getBy()) >= MOST_WAITING - waiting.size()) {
             unwritten.incrementAndGet();
             return;
         }
@@ -99,6 +104,7 @@ public final class AuditTrail {
         List<AdminCall> taken = List.copyOf(waiting);
         waiting.clear();
         waitingByToken.clear();
+        waitingKinds.clear();
         return taken;
     }
 

@@ -3,6 +3,7 @@ package io.landfall.server.auth;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.landfall.api.AdminCall;
+import io.landfall.api.AdminCallOrBuilder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -30,7 +31,7 @@ final class FairSample {
         List<Ranked> byRepeats = new ArrayList<>();
         for (int i = calls.size() - 1; i >= 0; i--) {
             AdminCall call = calls.get(i);
-            byRepeats.add(new Ranked(i, later.add(List.of(call.getBy(), call.getMethod(), call.getCollection()), 1)));
+            byRepeats.add(new Ranked(i, later.add(kindOf(call), 1)));
         }
         byRepeats.sort(BEST_FIRST);
 
@@ -50,5 +51,10 @@ final class FairSample {
             }
         }
         return kept.stream().sorted().map(calls::get).toList();
+    }
+
+    /// Calls of one kind are repeats of each other.
+    static List<String> kindOf(AdminCallOrBuilder call) {
+        return List.of(call.getBy(), call.getMethod(), call.getCollection());
     }
 }

@@ -85,6 +85,19 @@ class AuditTrailTest {
         assertThat(kept.getCallsList().getLast().getBy()).isEqualTo("operator");
     }
 
+    @Test
+    void repeatsOfOneDropDoNotHideAnotherOfTheSameToken(@TempDir Path folder) {
+        List<Runnable> disk = new ArrayList<>();
+        AuditTrail trail = new AuditTrail(folder, 1 << 20, disk::add);
+        IntStream.range(0, 5_000)
+                .forEach(_ -> trail.add(call("").setBy("tenant").setCollection("decoy")));
+        trail.add(call("").setBy("tenant").setCollection("invoices"));
+        var read = trail.read();
+
+        disk.forEach(Runnable::run);
+        assertThat(read.join().getCallsList().getLast().getCollection()).isEqualTo("invoices");
+    }
+
     private static AdminCall.Builder call(String request) {
         return AdminCall.newBuilder().setMethod("Drain").setRequest(request);
     }
