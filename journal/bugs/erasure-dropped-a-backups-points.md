@@ -10,4 +10,6 @@
 
 **Cost.** Four bytes for each group in the manifest, from cluster version 17. Below that, a new run still begins a new full backup.
 
+**What is left.** A tester found that an anchor from before version 17 has no outline until its collection is written again. Filling it in takes a call to every idle collection, which a backup avoids so that one that is down stops nothing. `BetweenBackupsTest` has the case as a known issue.
+
 **Test.** `BetweenBackupsTest.noPointIsLostTo`.

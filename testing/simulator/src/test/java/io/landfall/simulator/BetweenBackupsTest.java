@@ -163,6 +163,21 @@ class BetweenBackupsTest {
     }
 
     @Test
+    void knownIssueErasingALastWriteThatWasCopiedBeforeTheUpgradeBeginsANewFullBackup() throws IOException {
+        old.close();
+        old = withCollections(ClusterVersion.ERASED_MARKS - 1);
+        commit("sign-up", part("a", SECRET));
+        old.backUp(folder);
+        old.finalizeUpgrade();
+        old.backUp(folder);
+        old.erase("a", "17/");
+        old.backUp(folder);
+        int chains = new BackupFolder(folder).chains().size();
+
+        assertThatThrownBy(() -> assertThat(chains).isOne()).isInstanceOf(AssertionError.class);
+    }
+
+    @Test
     void anErasureDuringTheFirstCopyDoesNotEndIt() throws IOException {
         commit("sign-up", part("a", SECRET));
         AtomicBoolean erases = new AtomicBoolean(true);
