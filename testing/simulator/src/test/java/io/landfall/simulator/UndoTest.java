@@ -450,25 +450,6 @@ class UndoTest {
         assertThat(atCut(folder, cut, "a").doubt()).isPresent();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aCopyIsInDoubtUntilTheBackupHasTheErasureOfItsDroppedCollection(boolean isUsedAgain, @TempDir Path folder)
-            throws IOException {
-        commit("before", a(put("kept", "x"), put("shipper/17", "private")));
-        Target cut = new Target.AtCut(scene.backUp(folder));
-        scene.call("drop_collection { name: 'a' }");
-        scene.backUp(folder);
-        scene.erase("a", "shipper/");
-        if (isUsedAgain) {
-            scene.access.create("a");
-            commit("again", a(put("other", "x")));
-        }
-        assertThat(atCut(folder, cut, "a").doubt()).isPresent();
-
-        scene.backUp(folder);
-        assertThat(copy(folder, cut, "a")).containsOnlyKeys("kept");
-    }
-
     @Test
     void aCopyIsInDoubtOnceTheClusterHasGoneBackToOldDisks(@TempDir Path folder) throws IOException {
         commit("before", a(put("shipper/17", "private")));

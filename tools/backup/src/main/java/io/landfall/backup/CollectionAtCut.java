@@ -55,8 +55,9 @@ public final class CollectionAtCut {
         revisions = contents.revisionsOf(group);
         later = new LaterErasures(contents, group, cluster);
         leftOut = later.found();
-        erased = new ErasedValues(
-                Stream.concat(later.recorded().stream(), leftOut.stream()).toList());
+        // Only the feeds have the erasures from before a chain's cluster was upgraded.
+        erased = new ErasedValues(Stream.concat(contents.everErasedIn(group).stream(), leftOut.stream())
+                .toList());
         long[] logBytes = {0};
         extent.chain()
                 .read(

@@ -15,7 +15,6 @@ import io.landfall.undo.Refusal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// Finds the [ErasureMark]s that follow a cut, in one collection and in those that have had its name since. It reads
@@ -33,7 +32,6 @@ final class LaterErasures {
     private final String name;
     private final boolean isSameCluster;
     private final List<Erasure> found = new ArrayList<>();
-    private final List<Erasure> recorded;
 
     /// The revision that has been read. A collection starts above all that had its name before, so the cluster refuses
     /// to go on from here in any but the one that is being read.
@@ -61,9 +59,7 @@ final class LaterErasures {
             doubt = chain + " is from before cluster version " + ClusterVersion.UNDO;
         }
         List<Integer> namesakes = latest.namesakesOf(group);
-        List<Integer> holders = namesakes.subList(namesakes.indexOf(group), namesakes.size());
-        recorded = contents.everErasedIn(Set.copyOf(holders));
-        for (int each : holders) {
+        for (int each : namesakes.subList(namesakes.indexOf(group), namesakes.size())) {
             readBackup(each, latest.collection(each));
         }
         if (droppedAt > 0) {
@@ -81,11 +77,6 @@ final class LaterErasures {
     /// In the order in which they were found.
     List<Erasure> found() {
         return List.copyOf(found);
-    }
-
-    /// Those in the backup's feeds. Only they have the erasures of a dropped collection, or from before an upgrade.
-    List<Erasure> recorded() {
-        return recorded;
     }
 
     /// Why there may be others.
@@ -114,10 +105,6 @@ final class LaterErasures {
                 lacks(DROPPED);
             }
             droppedAt = described.getDroppedAt();
-            if (described.getRevisionFloor() > droppedAt
-                    && recorded.stream().noneMatch(each -> each.through() >= droppedAt)) {
-                lacks("it was erased after its drop");
-            }
         }
     }
 
@@ -174,8 +161,8 @@ final class LaterErasures {
                 lacks(DROPPED);
             } else if (refusal.prunedThrough() == 0) {
                 lacks("a node of an earlier release cannot tell whether its name has been used again");
-            } else if (refusal.prunedThrough() != reached - 1) {
-                lacks("that name has since been erased, or used and dropped again");
+            } else if (refusal.prunedThrough() != droppedAt) {
+                lacks("a later collection of that name has been dropped too");
             }
         }
     }
