@@ -1,0 +1,30 @@
+# Two seeds with more work than fits in a minute
+
+**Found by** developers' runs of the simulator at `872e07d0`. Both seeds ran out of the checker's 60 s. Neither is a hang or a wrong answer. **The checker is unchanged, so other seeds can still fail in these ways.**
+
+To see how each ends, it was replayed at that commit with a longer wait, in a build that was then thrown away. Both then kept every promise. Both also pass at `f9d2a6a6`, which shows only that the seeds were reshuffled.
+
+## Seed 950000000015: 28 moves, one at a time
+
+**How it showed.** "Waited in vain until everything finishes by itself". Node 0 still held `ranges-1`, with six voters and no leader, although the group had removed it. That looks like a member that never learns of its removal, which was our wrong guess.
+
+**Cause.** The seed allows one move to a node at a time, where the default is eight. Two nodes join and one is drained. A trace of the catalog shows 28 moves after the heal: 17 to node 5 for the drain, and then 11 to node 6. Each begins within 4.1 s of the one before, and none is repeated or undone. Node 0 had just been removed by the last, and a removed member finds that out only once it has missed its leader for a while.
+
+No transaction or part was open when the wait began. The cluster is quiet after 62.1 s.
+
+## Seed 30016: 645 pages of 256 bytes
+
+**How it showed.** "Waited in vain until the cluster's stream reaches cut 56". Each page advanced by only about four entries.
+
+**Cause.** The seed limits messages to 4 KiB, so a shard's page of its feed is full at 256 bytes, where a real node's is full at 1 MiB. The gateway asked for up to 1,000 entries each time, so its own estimate of a page's size, which we suspected first, played no part. The follower was about 2,500 entries behind, there is only one shard, and a page took 117 ms on average.
+
+The follower reaches the cut after 74.8 s. Each of the 645 pages before the last moved its cursor.
+
+## Proposed checks
+
+Both checks give a fixed time to work whose amount the seed chooses. More patience would hide needless waits, such as [those of drains](drains-outlast-a-minute.md). These replacements have not been built. Each keeps the 60 s for any run that does not have the artificial limit, and for open transactions and parts in every run.
+
+- **With one move at a time,** stop the clock only for a move that ends within 5 s and gives a node a group that it has not held since the heal. A stuck, slow or repeated move is charged in full.
+- **With small messages,** stop the clock only for a page that comes within 1 s, and whose shard filled it to the limit. Any other page is charged in full. Also fail at once if the cursor goes back.
+
+Each lets a run take longer in all than it may now, so somebody else should judge them, and try them on a planted stall.
