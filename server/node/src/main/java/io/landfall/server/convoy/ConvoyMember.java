@@ -143,9 +143,10 @@ public final class ConvoyMember {
         lagging = looksBehind == LOOKS_UNTIL_LAGGING ? behind : List.of();
     }
 
-    /// A spread cell would fuse few transactions, and still make its groups depend on each other.
+    /// A spread cell would fuse few transactions, and still make its groups depend on each other. But a convoy
+    /// runs on until its first group is handed over, since one node is spread because it is full.
     private List<Integer> votersIfFit() {
-        return !leadership.isGathered()
+        return (convoy == null && !leadership.isGathered())
                         || roleLog.isHandingOver()
                         || !runner.mayBeInConvoy()
                         || convoys.isGivenUp(group)
