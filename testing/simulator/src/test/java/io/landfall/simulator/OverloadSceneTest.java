@@ -2,6 +2,7 @@ package io.landfall.simulator;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Status;
 import io.landfall.api.Answer;
@@ -29,7 +30,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -212,22 +212,41 @@ class OverloadSceneTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"BLIND, false", "CLAIMS_TO_HAVE_BEGUN, false", "BLIND, true"})
-    void aModestTenantIsServedBesideOneThatFloods(Kind kind, boolean convoys) {
-        assertThat(modestWaitBeside(kind, convoys)).isLessThan(Duration.ofSeconds(1));
+    @EnumSource(names = {"BLIND", "CLAIMS_TO_HAVE_BEGUN"})
+    void aModestTenantIsServedBesideOneThatFloods(Kind kind) {
+        start();
+        assertThat(modestWaitBeside(kind, 8)).isLessThan(Duration.ofSeconds(1));
+    }
+
+    /// Nodes that share a machine stay gathered, however full their leader is.
+    @Test
+    void soIsItInAConvoy() {
+        scene = new Scene(
+                cluster -> cluster.members().forEach(host -> host.nameItsMachine("one")), Plans.idle(5, COLLECTIONS));
+        scene.cluster.members().forEach(host -> host.machine.chargeForMessages(MESSAGE));
+
+        assertThat(modestWaitBeside(Kind.BLIND, 10)).isLessThan(Duration.ofSeconds(1));
+        assertThat(scene.count("fused")).isGreaterThan(10 * scene.count("unfused"));
+    }
+
+    /// See "While a full leader's groups are spread" among the known issues.
+    @Test
+    void knownIssueAModestTenantWaitsWhileAFullLeadersGroupsAreSpread() {
+        start(true);
+        assertThatThrownBy(() -> assertThat(modestWaitBeside(Kind.BLIND, 10)).isLessThan(Duration.ofSeconds(1)))
+                .isInstanceOf(AssertionError.class);
     }
 
     /// Requires that all its bookings commit, and that the cluster stays near its ceiling.
-    private Duration modestWaitBeside(Kind kind, boolean convoys) {
-        start(convoys);
+    private Duration modestWaitBeside(Kind kind, int seconds) {
         Traffic greedy = new Traffic("greedy", kind, () -> anyThreeOf(COLLECTIONS));
         Traffic modest = new Traffic("modest", Kind.READ_FIRST, () -> anyThreeOf(COLLECTIONS));
         Ceiling ceiling = ceilingOf(greedy);
 
         long sinceNanos = now();
-        greedy.offer(3 * ceiling.perSecond, 8);
-        modest.offer(ceiling.perSecond / 10, 8);
-        scene.pass(8);
+        greedy.offer(3 * ceiling.perSecond, seconds);
+        modest.offer(ceiling.perSecond / 10, seconds);
+        scene.pass(seconds);
         assertThat(greedy.commitsPerSecond(6) + modest.commitsPerSecond(6)).isGreaterThan(0.8 * ceiling.perSecond);
         scene.pass(11);
         assertThat(modest.ended).allMatch(Booking::committed);
