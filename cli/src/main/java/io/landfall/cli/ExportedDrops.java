@@ -2,7 +2,7 @@ package io.landfall.cli;
 
 import io.landfall.api.BackupCatalog;
 import io.landfall.api.BackupCollection;
-import io.landfall.core.directory.Namesakes;
+import io.landfall.api.Namesakes;
 import io.landfall.server.process.UnderWay;
 import java.util.Collection;
 import java.util.Collections;

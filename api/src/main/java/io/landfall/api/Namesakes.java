@@ -1,4 +1,4 @@
-package io.landfall.core.directory;
+package io.landfall.api;
 
 import java.util.Comparator;
 import java.util.HashMap;
@@ -16,7 +16,7 @@ public final class Namesakes {
     private final Set<Integer> placeholders = new HashSet<>();
 
     public void add(int group, String name) {
-        groupsByName.computeIfAbsent(name, _ -> new HashSet<>()).add(group);
+        groupsByName.computeIfAbsent(name, unused -> new HashSet<>()).add(group);
     }
 
     /// A drop is a commit, so only a placeholder is dropped at revision 0.
