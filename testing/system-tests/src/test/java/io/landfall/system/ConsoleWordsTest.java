@@ -146,13 +146,23 @@ class ConsoleWordsTest {
     @Test
     void anotherAttemptIsNeverShownWithoutAWord() {
         landfall.submit(new Draft().expect("capacity", "none", 9).build("twice"));
-        landfall.submit(
-                new Draft().deleteRange("capacity", Range.prefix("none/")).build("twice~2"));
+        landfall.submit(new Draft()
+                .expect("capacity", "none", 0)
+                .deleteRange("invoices", Range.prefix("none/"))
+                .build("twice~2"));
 
         tab.open().lookUp("twice~7");
         tab.awaitText("#asked", "twice~7 has no outcome");
         tab.awaitText("h1", "Committed twice~2");
-        tab.awaitText(".part", "or deleted a range that was empty");
+        tab.awaitText(".part", "It had only checks, and they passed, or deleted a range that was empty");
+        assertThat(tab.find(".part").allInnerTexts())
+                .satisfiesExactlyInAnyOrder(
+                        part -> assertThat(part)
+                                .contains("capacity", "It wrote nothing")
+                                .doesNotContain("at revision"),
+                        part -> assertThat(part)
+                                .contains("invoices", "at revision")
+                                .doesNotContain("only checks"));
 
         tab.lookUp("twice");
         tab.awaitText("#asked", "The first attempt, twice, was lost");
