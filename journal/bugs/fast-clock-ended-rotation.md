@@ -6,6 +6,6 @@
 
 **Cause.** The leap began a full backup whose first cut was in the future, and both rules waited for that date. So did the pause after a failed full backup, the command's progress lines and the metric of the backup's age.
 
-**Fix.** Each of those counts the distance between two times in either direction. A chain ends no later than any later one began. A step of more than `--full-every` costs one full backup.
+**Fix.** Each of those counts the distance between two times in either direction. A chain whose end has yet to come goes by the start of the next. A step of more than `--full-every` costs one full backup.
 
 **Test.** `BucketBackupTest.oneThatWasAheadEndsNeitherRotationNorDeletion`.

@@ -283,6 +283,19 @@ class BucketBackupTest {
     }
 
     @Test
+    void aChainThatBeganInThePastMakesNoEarlierOneOld() {
+        Rotation fortnight = rotation(null, Duration.ofDays(14));
+        run(false, fortnight);
+        run(true, fortnight);
+        setClocks(-30);
+        run(true, fortnight);
+        setClocks(0);
+        run(true, fortnight);
+
+        assertThat(bucket.folders()).containsExactly("full-000001", "full-000002", "full-000003", "full-000004");
+    }
+
+    @Test
     void oneThatWasAheadEndsNeitherRotationNorDeletion() {
         setClocks(365);
         backUp(false);

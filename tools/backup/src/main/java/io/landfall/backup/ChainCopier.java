@@ -164,7 +164,7 @@ final class ChainCopier implements Standby.Copier, AutoCloseable {
     void saveCut(CopiedCut cut) {
         synchronized (writer) {
             manifest.last = cut.point;
-            manifest.savedMillis = System.currentTimeMillis();
+            manifest.savedMillis = Math.max(manifest.savedMillis, System.currentTimeMillis());
         }
         save(cut.lacksCatalog ? Set.of(Catalog.DIRECTORY) : Set.of());
     }

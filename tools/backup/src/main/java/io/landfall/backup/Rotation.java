@@ -45,7 +45,8 @@ public record Rotation(
                 .takeWhile(chain -> chain.name().compareTo(verified.name()) < 0)
                 .toList();
         int old = earlier.size();
-        // A chain ended before any later one began, even if it is damaged or unfinished, or a clock was ahead.
+        // A chain with no end, or one that has yet to come, goes by those after it. No other may, since a clock can
+        // have been behind for them.
         long nextBegan = Math.min(verified.first().millis(), verified.last().millis());
         long nextSaved = ownNow;
         for (int i = earlier.size() - 1; i >= 0; i--) {
@@ -57,11 +58,10 @@ public record Rotation(
                     : Math.max(chain.first().millis(), chain.last().millis());
             long ownEnd;
             if (chain != null && chain.manifest.savedMillis != 0) {
-                end = Math.min(end, nextBegan);
-                nextSaved = Math.min(nextSaved, chain.manifest.savedMillis);
+                end = end > verified.last().millis() ? nextBegan : end;
+                nextSaved = chain.manifest.savedMillis > ownNow ? nextSaved : chain.manifest.savedMillis;
                 ownEnd = nextSaved;
             } else {
-                // With one clock's dates alone, only an end that has yet to come is known to be wrong.
                 end = end > Math.max(ownNow, verified.last().millis()) ? nextBegan : end;
                 ownEnd = end;
             }
