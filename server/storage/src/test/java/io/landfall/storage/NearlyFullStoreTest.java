@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -39,6 +40,7 @@ class NearlyFullStoreTest {
     private RocksStore store;
 
     private final AtomicLong leastFree = new AtomicLong(Long.MAX_VALUE);
+    private final List<Long> freeAtTheGuardsLooks = new CopyOnWriteArrayList<>();
     private volatile long diskBytes = 10_000 * MB;
 
     @BeforeEach
@@ -157,6 +159,13 @@ class NearlyFullStoreTest {
 
         assertThat(leastFree.get()).as("it began").isLessThan(50 * MB);
         assertThat(leastFree.get()).as("it did not write all that is live").isGreaterThan(-140 * MB);
+        assertThat(usedBytes()).as("the dead rows are still there").isGreaterThan(390 * MB);
+        // A busy machine may make the guard look late. What is written after that look must fit in the last 50 MB.
+        long warned = freeAtTheGuardsLooks.stream()
+                .filter(free -> free < 50 * MB)
+                .findFirst()
+                .orElseThrow();
+        assertThat(warned - leastFree.get()).as("it stopped at once").isLessThan(50 * MB);
         diskBytes += 300 * MB;
         store.reclaim();
         while (usedBytes() > 210 * MB) {
@@ -204,6 +213,9 @@ class NearlyFullStoreTest {
     private DiskSize size() {
         long free = diskBytes - usedBytes();
         leastFree.accumulateAndGet(free, Math::min);
+        if (Thread.currentThread().getName().equals("store-guard")) {
+            freeAtTheGuardsLooks.add(free);
+        }
         return new DiskSize(diskBytes, free);
     }
 

@@ -229,11 +229,19 @@ class OverloadSceneTest {
         assertThat(scene.count("fused")).isGreaterThan(10 * scene.count("unfused"));
     }
 
+    /// The flood ends before the leader's groups are spread, which takes about 8 s of it.
+    @Test
+    void andInAConvoyOfSeparateMachines() {
+        start(true);
+        assertThat(modestWaitBeside(Kind.BLIND, 6)).isLessThan(Duration.ofSeconds(1));
+    }
+
     /// See "While a full leader's groups are spread" among the known issues.
     @Test
     void knownIssueAModestTenantWaitsWhileAFullLeadersGroupsAreSpread() {
         start(true);
-        assertThatThrownBy(() -> assertThat(modestWaitBeside(Kind.BLIND, 10)).isLessThan(Duration.ofSeconds(1)))
+        Duration wait = modestWaitBeside(Kind.BLIND, 10);
+        assertThatThrownBy(() -> assertThat(wait).isLessThan(Duration.ofSeconds(1)))
                 .isInstanceOf(AssertionError.class);
     }
 
