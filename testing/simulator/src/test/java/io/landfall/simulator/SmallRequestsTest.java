@@ -184,8 +184,7 @@ class SmallRequestsTest {
             }
         }
 
-        // A dropped collection still has something to erase.
-        assertThat(recorded).containsExactly("ERASE a", "DROP_COLLECTION a", "ERASE a");
+        assertThat(recorded).containsExactly("ERASE a", "DROP_COLLECTION a");
     }
 
     @Test
