@@ -144,9 +144,8 @@ final class AuditCommand implements Callable<Integer> {
                     .withDeadlineAfter(connection.deadline.toMillis(), MILLISECONDS)
                     .audit(AuditRequest.getDefaultInstance());
             if (trail.getMissing() > 0) {
-                // A crash may have cut one short years ago, so this fails no audit.
-                System.err.println(
-                        "Admin calls that node " + node.getId() + " failed to record: " + trail.getMissing());
+                // They have no times, so any audit may have asked for them.
+                lacks(node, "it failed to record " + trail.getMissing() + ", and does not know when");
             }
             if (trail.getTrimmed() && trail.getCallsCount() > trail.getSampled()) {
                 Timestamp wholeFrom = trail.getCalls(trail.getSampled()).getTime();

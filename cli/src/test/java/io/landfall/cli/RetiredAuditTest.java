@@ -48,6 +48,17 @@ class RetiredAuditTest {
         assertThat(auditSince(3000)).isZero();
     }
 
+    @Test
+    void callsThatAnyNodeFailedToRecordFailAnAuditOfAnyTime() {
+        assertThat(auditSince(3000)).isZero();
+        retired.trail = AuditResponse.newBuilder().setMissing(1).build();
+        assertThat(auditSince(3000)).isOne();
+
+        retired.trail = AuditResponse.getDefaultInstance();
+        member.trail = member.trail.toBuilder().setMissing(1).build();
+        assertThat(auditSince(3000)).isOne();
+    }
+
     private int auditSince(long second) {
         String since = Instant.ofEpochSecond(second).toString();
         return Main.commandLine().execute("audit", "--only=admin", "--since", since, "--cluster", member.address());
