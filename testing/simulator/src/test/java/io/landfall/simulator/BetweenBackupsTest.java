@@ -222,9 +222,9 @@ class BetweenBackupsTest {
     @Test
     void aFullBackupThatIsMissingBetweenTwoOthersIsNotPassedOver(@TempDir Path elsewhere) throws IOException {
         old.backUp(folder);
-        old.backUpInFull(folder);
+        old.backUpInFull(folder, true);
         markTheCut();
-        long last = old.backUpInFull(folder);
+        long last = old.backUpInFull(folder, true);
         Files.move(folder.resolve("full-000002"), elsewhere.resolve("full-000002"));
         BackupFolder holed = new BackupFolder(folder);
 

@@ -234,13 +234,10 @@ class BucketBackupTest {
         }
     }
 
-    @Test
-    void aFollowerThatWakesAfterItsChainWasDeletedAddsToTheNewest() {
-        Runnable pause = () -> {
-            backUp(true);
-            old.pass(5);
-            run(false, rotation(null, Duration.ofSeconds(1)));
-        };
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFollowerThatWakesAfterItsChainWasDeletedAddsToTheNewest(boolean inOneRun) {
+        Runnable pause = () -> replaceTheChain(inOneRun, 5, Duration.ofSeconds(1));
 
         follow(bucket.folder(), Rotation.NONE, pause, this::commit);
 
@@ -409,11 +406,10 @@ class BucketBackupTest {
         verify(bucket.folder());
     }
 
-    @Test
-    void aChainThatIsHalfDeletedIsNoPartOfTheBackupAndGoesLater() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aChainThatIsHalfDeletedIsNoPartOfTheBackupAndGoesLater(boolean inOneRun) {
         follow(bucket.folder(), Rotation.NONE, this::commit, this::commit);
-        backUp(true);
-        old.pass(100);
         AtomicInteger left = new AtomicInteger(2);
         bucket.beforeDelete = _ -> {
             if (left.getAndDecrement() <= 0) {
@@ -421,7 +417,7 @@ class BucketBackupTest {
             }
         };
 
-        assertThatThrownBy(() -> run(false, rotation(null, MINUTE))).hasMessage("refused");
+        assertThatThrownBy(() -> replaceTheChain(inOneRun, 100, MINUTE)).hasMessage("refused");
         assertThat(bucket.folders()).hasSize(2);
         assertThat(chains()).map(Chain::name).containsExactly("full-000002");
         bucket.beforeDelete = _ -> {};
@@ -549,6 +545,18 @@ class BucketBackupTest {
 
     private void backUp(boolean full) {
         run(full, Rotation.NONE);
+    }
+
+    /// A full backup gives the older chain a last cut if it can, and that chain is then too young to go in that run.
+    private void replaceTheChain(boolean inOneRun, int secondsOld, Duration keep) {
+        if (inOneRun) {
+            old.pass(secondsOld);
+            old.withAGap(bucket.folder(), () -> run(true, rotation(null, keep)));
+        } else {
+            backUp(true);
+            old.pass(secondsOld);
+            run(false, rotation(null, keep));
+        }
     }
 
     private void run(boolean full, Rotation rotation) {

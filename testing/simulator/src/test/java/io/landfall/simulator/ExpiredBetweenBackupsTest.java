@@ -10,8 +10,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// A commit lands after one full backup, and its outcome has expired by the next.
 class ExpiredBetweenBackupsTest {
@@ -27,17 +28,19 @@ class ExpiredBetweenBackupsTest {
 
     private String expired = "";
 
-    @Test
-    void itIsListedAsUndoneIfTheFeedStillHadIt() throws IOException {
-        assertThat(undoneWithAFeedOf(86400)).containsExactlyInAnyOrder(expired, "lasting");
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itIsListedAsUndoneIfTheFeedStillHadIt(boolean leavesAGap) throws IOException {
+        assertThat(undoneWithAFeedOf(86400, leavesAGap)).containsExactlyInAnyOrder(expired, "lasting");
     }
 
-    @Test
-    void itIsCountedIfNothingHadItsName() throws IOException {
-        assertThat(undoneWithAFeedOf(20)).containsExactly("lasting", BackupScene.UNNAMED + "money");
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itIsCountedIfNothingHadItsName(boolean leavesAGap) throws IOException {
+        assertThat(undoneWithAFeedOf(20, leavesAGap)).containsExactly("lasting", BackupScene.UNNAMED + "money");
     }
 
-    private List<String> undoneWithAFeedOf(int seconds) throws IOException {
+    private List<String> undoneWithAFeedOf(int seconds, boolean leavesAGap) throws IOException {
         old.access.create("money");
         old.retain("outcomes { seconds: 30 } feed { seconds: %d }".formatted(seconds));
         old.commit("first", "money");
@@ -51,9 +54,10 @@ class ExpiredBetweenBackupsTest {
                         .getFailure()
                         .getCode())
                 .isEqualTo(Status.Code.OUT_OF_RANGE.value());
-        old.backUpInFull(folder);
+        old.backUpInFull(folder, leavesAGap);
 
-        List<String> undone = restored.restore(folder.resolve("full-000001"), new Target.Latest());
+        Target target = leavesAGap ? new Target.Latest() : new Target.AtCut(point.cut());
+        List<String> undone = restored.restore(folder.resolve("full-000001"), target);
 
         assertThat(restored.counter("money")).isEqualTo(1);
         return undone;

@@ -52,6 +52,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// Some groups never answer a backup, while the others go on confirming transactions.
@@ -158,14 +159,15 @@ class OutageBackupTest {
         assertThat(restored.counter("money")).isEqualTo(1 + paid.size());
     }
 
-    @Test
-    void aDeadCollectionHoldsUpNoOutcomeEvenAfterAFullBackupHasFailedOnIt() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDeadCollectionHoldsUpNoOutcomeEvenAfterAFullBackupHasFailedOnIt(boolean leavesAGap) {
         old.access.beforeStep = step -> {
             if (step.getGroup() == MONEY) {
                 throw new SimulatedAccess.Killed();
             }
         };
-        assertThatThrownBy(() -> old.backUpInFull(folder)).isInstanceOf(SimulatedAccess.Killed.class);
+        assertThatThrownBy(() -> old.backUpInFull(folder, leavesAGap)).isInstanceOf(SimulatedAccess.Killed.class);
         isUnanswered = step -> step.getGroup() == MONEY;
         var _ = follow();
 
@@ -238,14 +240,14 @@ class OutageBackupTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void anOpenTicketThatThenCommitsIsListedOnceAfterAnEarlierCut(boolean full) throws IOException {
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void anOpenTicketThatThenCommitsIsListedOnceAfterAnEarlierCut(boolean full, boolean leavesAGap) throws IOException {
         long earlier = old.backUp(folder);
         confirmWithoutClosing("open");
         failToBackUp();
         old.setFaults("");
         old.pass(20);
-        var _ = full ? old.backUpInFull(folder) : old.backUp(folder);
+        var _ = full ? old.backUpInFull(folder, leavesAGap) : old.backUp(folder);
 
         assertThat(restoreListing(new Target.AtCut(earlier))).containsExactly("open COMMITTED");
     }

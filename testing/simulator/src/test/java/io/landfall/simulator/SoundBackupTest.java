@@ -172,8 +172,9 @@ class SoundBackupTest {
         assertThatThrownBy(new BackupFolder(loop)::chains).isInstanceOf(UncheckedIOException.class);
     }
 
-    @Test
-    void aHistoryThatTheClusterHasLostIsNotContinued() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHistoryThatTheClusterHasLostIsNotContinued(boolean leavesAGap) throws IOException {
         old.access.create("money");
         old.backUp(folder);
         List<Machine.Image> copies = old.copyDisks();
@@ -182,7 +183,7 @@ class SoundBackupTest {
         returnTo(copies);
 
         assertThatThrownBy(() -> old.backUp(folder)).hasMessageContaining("old copies of its disks");
-        assertThatThrownBy(() -> old.backUpInFull(folder)).hasMessageContaining("old copies of its disks");
+        assertThatThrownBy(() -> old.backUpInFull(folder, leavesAGap)).hasMessageContaining("old copies of its disks");
     }
 
     @Test
@@ -221,8 +222,9 @@ class SoundBackupTest {
         assertThatThrownBy(() -> old.backUp(folder)).hasMessageContaining("old copies of its disks");
     }
 
-    @Test
-    void aLaterFullBackupOfAnotherHistoryTakesNoLandingFromTheCut() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLaterFullBackupOfAnotherHistoryTakesNoLandingFromTheCut(boolean leavesAGap) throws IOException {
         old.access.create("money");
         old.retain("feed { seconds: 20 }");
         List<Machine.Image> copies = old.copyDisks();
@@ -230,15 +232,16 @@ class SoundBackupTest {
         long cut = old.backUp(folder);
         returnTo(copies);
         old.call("resolve { id: 'pay' }");
-        old.backUpInFull(folder);
+        old.backUpInFull(folder, leavesAGap);
 
         restored.restore(folder.resolve("full-000001"), new Target.AtCut(cut));
 
         assertThat(restored.add("pay~2", "money").getReason()).isEqualTo(Reason.OTHER_ATTEMPT);
     }
 
-    @Test
-    void norDoesItTakeADeclineOrListItsOwnNamesAsUndone() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesItTakeADeclineOrListItsOwnNamesAsUndone(boolean leavesAGap) throws IOException {
         old.access.create("money");
         old.retain("feed { seconds: 20 }");
         List<Machine.Image> copies = old.copyDisks();
@@ -250,7 +253,7 @@ class SoundBackupTest {
         old.commit("pay", "money");
         // The feed drops the entries by which a backup could tell the histories apart.
         old.pass(120);
-        old.backUpInFull(folder);
+        old.backUpInFull(folder, leavesAGap);
 
         assertThatThrownBy(() -> restored.restore(folder, new Target.AtCut(cut)))
                 .hasMessageContaining("old copies of its disks")

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// An undo is exact, or it is refused whole and says why. So is a copy of one collection.
@@ -375,7 +376,14 @@ class UndoTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"no backup", "backup", "full backup", "backup, and then the changes are pruned"})
+    @ValueSource(
+            strings = {
+                "no backup",
+                "backup",
+                "full backup",
+                "full backup after a gap",
+                "backup, and then the changes are pruned"
+            })
     void aCopyLeavesOutWhatWasErasedWhateverFollowed(String followed, @TempDir Path folder) throws IOException {
         commit("before", a(put("kept", "x"), put("shipper/17", "private"), put("shipper/18", "private")));
         long cut = scene.backUp(folder);
@@ -389,8 +397,8 @@ class UndoTest {
         commit("again", a(put("shipper/17", "new")));
         if (followed.startsWith("backup")) {
             scene.backUp(folder);
-        } else if (followed.equals("full backup")) {
-            scene.backUpInFull(folder);
+        } else if (followed.startsWith("full backup")) {
+            scene.backUpInFull(folder, followed.endsWith("gap"));
             commit("in-the-next", a(put("kept", "z")));
             scene.backUp(folder);
         }
@@ -487,16 +495,43 @@ class UndoTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"pruned", "dropped", "another cluster", "before cluster version 16"})
-    void aCopySaysWhenNothingCanTellWhatWasErased(String why, @TempDir Path folder) throws IOException {
-        // At these versions the erasure begins a new full backup, so no chain has its changes.
+    @ValueSource(booleans = {false, true})
+    void aChainThatWentOnPastAnErasureTellsOfItWhenTheClusterCannot(boolean isDropped, @TempDir Path folder)
+            throws IOException {
+        commit("before", a(put("kept", "x"), put("shipper/17", "private")));
+        Target cut = new Target.AtCut(scene.backUp(folder));
+        scene.erase("a", "shipper/");
+        scene.backUp(folder);
+        if (isDropped) {
+            scene.call("drop_collection { name: 'a' }");
+            scene.backUp(folder);
+        } else {
+            pruneChanges();
+        }
+
+        assertThat(copy(folder, cut, "a")).containsOnlyKeys("kept");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "pruned, 16",
+        "pruned, 17",
+        "dropped, 16",
+        "dropped, 17",
+        "another cluster, 16",
+        "another cluster, 17",
+        "before cluster version 16, 15"
+    })
+    void aCopySaysWhenNothingCanTellWhatWasErased(String why, int clusterVersion, @TempDir Path folder)
+            throws IOException {
         scene.close();
-        scene = new BackupScene(1, 2, why.startsWith("before") ? ClusterVersion.UNDO - 1 : ClusterVersion.UNDO);
+        scene = new BackupScene(1, 2, clusterVersion);
         calls = prepare();
         commit("before", a(put("shipper/17", "private")));
         Target cut = new Target.AtCut(scene.backUp(folder));
         scene.erase("a", "shipper/");
-        scene.backUp(folder);
+        // No chain may have the erasure's changes. At earlier versions it begins a new full backup by itself.
+        var _ = clusterVersion < ClusterVersion.ERASED_MARKS ? scene.backUp(folder) : scene.backUpInFull(folder, true);
         switch (why) {
             case "pruned" -> pruneChanges();
             case "dropped" -> {
@@ -535,8 +570,9 @@ class UndoTest {
         assertThat(scene.counter("b")).isEqualTo(1);
     }
 
-    @Test
-    void whatIsPrunedIsRefusedUnlessABackupHasTheOldValue(@TempDir Path folder) throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatIsPrunedIsRefusedUnlessABackupHasTheOldValue(boolean leavesAGap, @TempDir Path folder) throws IOException {
         String quote = "actions { put { key: 'quote' text: '" + LONG.repeat(30) + "' ttl { seconds: 99999 } } }";
         commit("old", a(put("row", LONG), put("logged", "x"), quote), b(add("n", 1)));
         scene.retain("changes { seconds: 10 }");
@@ -551,7 +587,7 @@ class UndoTest {
         assertThat(undo("job-1")).singleElement().asString().contains("--backup");
 
         scene.backUp(folder);
-        scene.backUpInFull(folder);
+        scene.backUpInFull(folder, leavesAGap);
         assertThat(undo("job-1", "job-2")).hasSize(2).first().isEqualTo("job-1: undone");
         assertThat(keys("a")).containsEntry("row", LONG).containsEntry("quote", "wrong");
     }
