@@ -10,4 +10,4 @@
 
 **Cost.** It also fails if the gap lies before `--since`. To name one `full-N` gets past that.
 
-**Test.** `BetweenBackupsTest.aFullBackupThatIsMissingBetweenTwoOthersIsNotPassedOver` covers the check, but no test yet covers its use by this command.
+**Test.** `BackupTest.aListOfTransactionsFailsIfAFullBackupIsMissing`.
