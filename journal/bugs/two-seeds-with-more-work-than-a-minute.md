@@ -1,6 +1,6 @@
 # Two seeds with more work than fits in a minute
 
-**Found by** developers' runs of the simulator at `872e07d0`. Both seeds ran out of the checker's 60 s. Neither is a hang or a wrong answer. **The checker is unchanged, so other seeds can still fail in these ways.**
+**Found by** developers' runs of the simulator at `872e07d0`. Both seeds ran out of the checker's 60 s. Neither is a hang or a wrong answer. **Other seeds can still fail in these two ways.**
 
 To see how each ends, it was replayed at that commit with a longer wait, in a build that was then thrown away. Both then kept every promise. Both also pass at `f9d2a6a6`, which shows only that the seeds were reshuffled.
 
@@ -28,3 +28,12 @@ Both checks give a fixed time to work whose amount the seed chooses. More patien
 - **With small messages,** stop the clock only for a page that comes within 1 s, and whose shard filled it to the limit. Any other page is charged in full. Also fail at once if the cursor goes back.
 
 Each lets a run take longer in all than it may now, so somebody else should judge them, and try them on a planted stall.
+
+## A third kind: copies at 32 KiB a second
+
+Seed 2000000000001, which is one of `SimulationTest`'s, failed at `889af357` and at `873e1c66`. After a power cut, two drained nodes and two new ones all need copies, and the seed allows each node to send 32 KiB a second. With more patience it is quiet after 175 s, and keeps every promise. Some copy or move ended at least every 35 s, the longest wait being for the ledger's.
+
+The check was wrong for such a seed, and is replaced. `CopyingTime` excuses the time that the bytes sent to members that are behind must take at the seed's limit, and three minutes at most. A node that sends nothing earns nothing, and open transactions and parts must still end within the minute. No seed plays differently.
+The two kinds above are not covered.
+
+**Forty seeds from 2,000,000,000,000 show that this family was fragile before.** At `873e1c66`, only that seed failed. At `3d387ffe` two others did. One waited in vain in the same way. **Seed 2000000000014 there ended in "a member counts although it has forgotten: node 3 in term 1 of drops-1#19, after 2", which nobody has explained.**
