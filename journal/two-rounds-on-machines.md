@@ -1,0 +1,9 @@
+# The two-round path on separate machines
+
+On one machine packets are free, the five nodes share one disk, and no link has a delay. So one machine cannot say where a booking waits on separate ones, nor what a lost zone costs there.
+
+## The first sitting
+
+**The questions,** for five machines of 8 cores and three generators.
+At 30,000 bookings a second in two rounds, which code takes the loops' time, and which deliberate waits (the beat, the packet budget, the number of loops) make a typical booking take three times its limit?
+When a zone of two is cut off and returns, what holds the rate down?
