@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
 /// *workers*. Each thread takes whichever turn is left, so a worker that is slow to wake delays nothing. Once turns are
 /// long, the workers take them all, and cycles go on without those that are late.
 ///
-/// At the [Pace#FREE] pace, a loop that asks for a turn is offered at once to its own among the [FreeWorkers], and
-/// cycles only serve the sockets and the timers.
-/// Setting the pace starts a cycle, which wakes the workers for whatever was offered before.
+/// At the [Pace#FREE] pace, a loop that asks for a turn is offered at once to its own worker, and cycles only
+/// serve the sockets and the timers. Setting the pace starts a cycle, which wakes the workers for whatever was offered
+/// before.
 ///
 /// Invariant: a loop that has asked for a turn is in exactly one of [#due], [#offered] and a thread's hands.
 final class TurnScheduler {
@@ -61,7 +61,7 @@ final class TurnScheduler {
         }
 
         private long mayTake() {
-            return load.runsFree() ? FreeWorkers.loopsOf(number % loops.size(), freeWorkers) : ALL_LOOPS;
+            return load.runsFree() ? 1L << (number % loops.size()) : ALL_LOOPS;
         }
 
         @Override
@@ -101,9 +101,6 @@ final class TurnScheduler {
     private volatile @Nullable Thread sleeper;
     private volatile int threadsAtWork = 1;
 
-    /// How many workers share the loops at the free pace. Whoever changes it wakes the new owners of what is offered.
-    private volatile int freeWorkers;
-
     /// Netty holds one timer, for the earliest of all loops'.
     private @Nullable Future<?> alarm;
 
@@ -120,7 +117,6 @@ final class TurnScheduler {
         this.sockets = sockets;
         this.load = load;
         beatNanos = beat.toNanos();
-        freeWorkers = load.freeWorkers().count();
         for (int index = 0; index < count; index++) {
             loops.add(new NettyLoop(index, sockets, count == 1, beat, load, this));
         }
@@ -256,17 +252,13 @@ final class TurnScheduler {
     }
 
     private Worker workerOfLowest(long turns) {
-        int place = Long.numberOfTrailingZeros(turns) % (load.runsFree() ? freeWorkers : workers.size());
-        return workers.get(Math.floorMod(place - 1, workers.size()));
+        return workers.get(Math.floorMod(Long.numberOfTrailingZeros(turns) - 1, workers.size()));
     }
 
     /// Each thread looks from its own place on, so that a loop tends to stay with the cache that has its data.
     private void takeTurns(int firstIndex, LongSupplier mayTake) {
-        int from = firstIndex;
         for (long left; (left = offered.get() & mayTake.getAsLong()) != 0; ) {
-            int index = (from + Long.numberOfTrailingZeros(Long.rotateRight(left, from))) % Long.SIZE;
-            // A free loop is offered again as soon as it has work, and would keep its worker's others waiting.
-            from = load.runsFree() ? index + 1 : firstIndex;
+            int index = (firstIndex + Long.numberOfTrailingZeros(Long.rotateRight(left, firstIndex))) % Long.SIZE;
             long loop = 1L << index;
             if ((offered.getAndAccumulate(~loop, (all, kept) -> all & kept) & loop) != 0) {
                 loops.get(index).turn();
@@ -278,10 +270,6 @@ final class TurnScheduler {
     private void turnEnded(int index) {
         long loop = 1L << index;
         if (load.runsFree() && (awaited.get() & loop) == 0) {
-            if (freeWorkers != load.freeWorkers().count()) {
-                freeWorkers = load.freeWorkers().count();
-                wakeOnlyOwnWorkers(offered.get());
-            }
             // Its frames have woken the sockets' thread by themselves.
             if (loops.get(index).firstTimerNanos() < alarmNanos) {
                 hurry();
