@@ -13,6 +13,6 @@ A tester found both with real processes. After a collection was given up, five p
 | Leave the joints of a convoy's last blocks committed | The dead collection may lack its share, and may have served a rival without it |
 | Rewrite those joints' rows as the end is applied | The convoy's leader has already applied some of them as committed, so replicas would differ. The new leader logs the amended rows with the end instead. The second row is no landing, or the cluster's stream would have the transaction twice |
 
-**Cost.** A transaction that was confirmed in the last moments can become a partial, so an outcome can change. No fix avoids that while the survivors cannot tell it from one that was never judged. Its writes stay. The new forms need cluster version 17, so `give-up` is refused until an upgrade is finalized. Finalizing needs only the directory, and each node running or replaced. An atomic commit costs one more test of an empty set for each part.
+**Cost.** A transaction that was confirmed in the last moments can become a partial, so an outcome can change. No fix avoids that while the survivors cannot tell it from one that was never judged. Its writes stay. This was [narrowed later](give-up-changed-a-commit.md). The new forms need cluster version 17, so `give-up` is refused until an upgrade is finalized. Finalizing needs only the directory, and each node running or replaced. An atomic commit costs one more test of an empty set for each part.
 
 **Tests.** `GivenUpTest`, `StagedVerdictsTest`, and `GiveUpSeedsTest`, whose checker remembers what the dead collection had shown. `GivenUpTest` used to expect the invented outcomes, and now expects these.

@@ -15,6 +15,6 @@ A tester gave up a damaged ledger shard. The atomic parts that it had staged kep
 
 **Cost.** Two messages behind cluster version 17. The keys stay locked while any other collection is silent, or if no shard is left. An atomic transaction can land without a part that was never staged, and is then listed.
 
-**Still open.** A second tester had atomic bookings land that had been called sold out. The refusing collection had forgotten its receipt, and the other had heard nothing of the loss. To the survivors that looks like a confirmed transaction, so it lands, and is listed. The watermark that we first believed would have told them apart. It could, if every watermark listed all of its shard's open atomic tickets. That makes each larger under an atomic load, and needs a mark to tell it from an earlier build's. Lowering the floor to the oldest open atomic ticket needs neither, but one stuck transaction would then keep every receipt of its shard. `GivenUpTest` has the case as a known issue.
+A second tester then had atomic bookings land that had been called sold out, and the number of parts [went into the header after all](lost-booking-landed-without-its-shard.md).
 
 **Tests.** `GivenUpTest` and `GiveUpSeedsTest`.

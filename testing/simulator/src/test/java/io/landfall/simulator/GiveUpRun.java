@@ -8,6 +8,7 @@ import io.landfall.api.Answer;
 import io.landfall.api.NodeStatus;
 import io.landfall.api.Outcome;
 import io.landfall.api.PartOutcome;
+import io.landfall.api.Reason;
 import io.landfall.core.directory.Catalog;
 import io.landfall.core.wire.Bytes;
 import java.util.ArrayList;
@@ -178,7 +179,13 @@ final class GiveUpRun implements AutoCloseable {
             if (told.getOutcome() == Outcome.Kind.COMMITTED) {
                 require(landedIn(each).containsAll(living(each)), each.id + " was confirmed, and taken back");
             } else if (told.getOutcome() == Outcome.Kind.LOST) {
-                require(landedIn(each).isEmpty() || listed.containsKey(each.id), each.id + " was lost, and has landed");
+                // Only if its shard alone knew of the loss, and all its parts may have been staged.
+                boolean isExcused = listed.containsKey(each.id)
+                        && (dead.size() > 1
+                                || (landedIn(each).containsAll(each.collections)
+                                        && told.getPartsList().stream()
+                                                .allMatch(part -> part.getReason() == Reason.REASON_UNSPECIFIED)));
+                require(landedIn(each).isEmpty() || isExcused, each.id + " was lost, and has landed");
             }
             if (dead.containsValue(Catalog.shardOf(Bytes.of(each.name()), SHARDS))) {
                 checkWithoutItsShard(each);
@@ -218,7 +225,10 @@ final class GiveUpRun implements AutoCloseable {
             require(
                     switch (part.getState()) {
                         case LANDED ->
-                            part.getRevision() > 0 && (landedIn.contains(collection) || dead.containsKey(collection));
+                            (part.getRevision() > 0
+                                            || (outcome.getWithoutRevisions()
+                                                    && !living(each).equals(each.collections)))
+                                    && (landedIn.contains(collection) || dead.containsKey(collection));
                         case NOT_LANDED -> !landedIn.contains(collection);
                         default -> dead.containsKey(collection);
                     },

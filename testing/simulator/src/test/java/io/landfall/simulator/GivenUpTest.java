@@ -403,31 +403,135 @@ class GivenUpTest {
     }
 
     @Test
-    void knownIssueAShardsLostTransactionLandsIfItsRefusalIsForgotten() {
+    void aShardsLostTransactionStaysLostThoughItsRefusalIsForgotten() {
         scene.setFaults("stalls { step: PEND collection: 'dead' }");
         scene.pass(5);
         Supplier<Answer> answer = scene.start("submit { id: '" + NAME_IN_THE_SECOND_SHARD + "' atomic: true "
                 + addTo("alive") + part("dead", "checks { key: 'n' }") + " }");
         scene.pass(0.2);
-        int alive = scene.call("create_collection { name: 'alive' }")
-                .getCollection()
-                .getId();
+        int alive = groupOf("alive");
         scene.silence(alive);
         scene.pass(4);
         scene.setFaults("");
         assertThat(answer.get().getOutcome().getOutcome()).isEqualTo(Outcome.Kind.LOST);
         scene.pass(5);
-        scene.silence(SECOND_SHARD);
-        scene.cluster.running().forEach(host -> host.machine.crash());
-        scene.world.wires().unmute(alive);
-        scene.cluster.members().forEach(Host::start);
-        scene.pass(30);
-        giveUp("ledger/1");
-        scene.pass(10);
+        giveUpTheSecondShardAndRevive(alive);
+
+        assertThat(scene.keys("alive")).containsExactly("n=1");
+        assertThat(openPartials()).isEmpty();
+    }
+
+    @Test
+    void aShardsTransactionThatTimedOutBeforeAPartWasStagedStaysLost() {
+        scene.setFaults("stalls { step: PEND collection: 'dead' }");
+        scene.pass(5);
+        Supplier<Answer> answer = scene.start("submit { id: '" + NAME_IN_THE_SECOND_SHARD + "' atomic: true "
+                + addTo("alive") + addTo("dead") + " }");
+        scene.pass(0.2);
+        int alive = groupOf("alive");
+        scene.silence(alive);
+        assertThat(answer.get().getOutcome().getReason()).isEqualTo(Reason.TIMED_OUT);
+        giveUpTheSecondShardAndRevive(alive);
+
+        assertThat(scene.keys("alive")).containsExactly("n=1");
+        assertThat(scene.keys("dead")).containsExactly("n=1");
+        assertThat(openPartials()).isEmpty();
+    }
+
+    @Test
+    void knownIssueAShardsTransactionThatTimedOutLandsIfAllItsPartsProveToBeStaged() {
+        scene.setFaults("stalls { step: PART_REPLY }");
+        scene.pass(5);
+        Supplier<Answer> answer =
+                scene.start("submit { id: '" + NAME_IN_THE_SECOND_SHARD + "' atomic: true " + addTo("alive") + " }");
+        scene.pass(0.2);
+        int alive = groupOf("alive");
+        scene.silence(alive);
+        assertThat(answer.get().getOutcome().getReason()).isEqualTo(Reason.TIMED_OUT);
+        giveUpTheSecondShardAndRevive(alive);
 
         assertThat(openPartials()).hasSize(1);
         assertThatThrownBy(() -> assertThat(scene.keys("alive")).containsExactly("n=1"))
                 .hasMessageContaining("n=2");
+    }
+
+    @Test
+    void aShardsConfirmedTransactionLandsThoughAnotherOfItsCollectionsWasDropped() {
+        scene.setFaults("stalls { step: COMMIT collection: 'alive' }");
+        scene.pass(5);
+        Answer confirmed = scene.call("submit { id: '" + NAME_IN_THE_SECOND_SHARD + "' atomic: true " + addTo("alive")
+                + addTo("dead") + " }");
+        assertThat(confirmed.getOutcome().getOutcome()).isEqualTo(Outcome.Kind.COMMITTED);
+        assertThat(scene.call("drop_collection { name: 'dead' }").hasCollection())
+                .isTrue();
+        giveUpTheSecondShardAndRevive(groupOf("alive"));
+
+        assertThat(scene.keys("alive")).containsExactly("n=2");
+        assertThat(openPartials()).isEmpty();
+    }
+
+    @Test
+    void anAtomicCommitStaysCommittedIfItsCoordinatorLives() {
+        confirmWhileCommitsStallIn("stalls { step: COMMIT }");
+        scene.pass(10);
+        giveUp("dead");
+        scene.setFaults("");
+        scene.pass(10);
+
+        assertThat(lookUp("confirmed")).isEqualTo("COMMITTED alive=LANDED dead=LANDED");
+        assertThat(scene.keys("alive")).containsExactly("n=2");
+        assertThat(openPartials()).isEmpty();
+    }
+
+    @Test
+    void anAtomicCommitStaysCommittedIfAPartHadLandedAlsoInTheStreamAndInARestore() throws IOException {
+        String cursor = scene.call("cut { follow: true }").getCut().getCursor();
+        backUp(false);
+        confirmWhileCommitsStallIn("stalls { step: COMMIT collection: 'dead' }");
+        restartAll();
+        assertThat(lookUp("confirmed")).startsWith("COMMITTED");
+        giveUp("dead");
+        restartAll();
+
+        assertThat(lookUp("confirmed")).isEqualTo("COMMITTED alive=LANDED dead=LANDED");
+        assertThat(openPartials()).isEmpty();
+        assertThat(changesAfter(cursor, "collections: 'alive'")).hasSize(1);
+        backUp(false);
+        try (BackupScene fresh = new BackupScene(1)) {
+            fresh.restore(folder, new Target.Latest());
+            assertThat(fresh.counter("alive")).isEqualTo(2);
+            assertThat(describe(fresh.call("lookup { id: 'confirmed' }").getOutcome()))
+                    .isEqualTo("COMMITTED alive=LANDED dead=LANDED");
+        }
+    }
+
+    @Test
+    void aPartThatLandedInDoubtIsNoProofOfACommit() {
+        scene.access().create("locked");
+        scene.setFaults("stalls { step: PEND collection: 'dead' }");
+        scene.pass(5);
+        Supplier<Answer> _ = scene.start("deadline_millis: 1000 submit { id: 'unchecked' atomic: true " + addTo("alive")
+                + addTo("locked") + addTo("dead") + " }");
+        scene.pass(0.5);
+        scene.silence(dead);
+        restartAll();
+        scene.setFaults("stalls { step: COMMIT collection: 'locked' }");
+        giveUp("dead");
+        assertThat(scene.keys("alive")).containsExactly("n=2");
+        restartAll();
+
+        assertThat(lookUp("unchecked")).isEqualTo("PARTIAL alive=LANDED locked=LANDED dead=UNKNOWN");
+    }
+
+    @Test
+    void knownIssueACommitBecomesPartialIfItsCoordinatorDiesBeforeAnyPartHasLanded() {
+        confirmWhileCommitsStallIn("stalls { step: COMMIT }");
+        restartAll();
+        giveUp("dead");
+
+        assertThat(scene.keys("alive")).containsExactly("n=2");
+        assertThatThrownBy(() -> assertThat(lookUp("confirmed")).startsWith("COMMITTED"))
+                .hasMessageContaining("PARTIAL alive=LANDED dead=UNKNOWN");
     }
 
     @Test
@@ -454,6 +558,37 @@ class GivenUpTest {
         scene.cluster.running().forEach(host -> host.machine.crash());
         scene.cluster.members().forEach(Host::start);
         scene.pass(30);
+    }
+
+    /// The collection `dead` then dies.
+    private void confirmWhileCommitsStallIn(String stalls) {
+        scene.setFaults(stalls);
+        scene.pass(5);
+        Answer confirmed = scene.call("submit { id: 'confirmed' atomic: true " + addTo("alive") + addTo("dead") + " }");
+        assertThat(confirmed.getOutcome().getOutcome()).isEqualTo(Outcome.Kind.COMMITTED);
+        scene.pass(0.1);
+        scene.silence(dead);
+    }
+
+    private void giveUpTheSecondShardAndRevive(int collection) {
+        scene.silence(SECOND_SHARD);
+        scene.cluster.running().forEach(host -> host.machine.crash());
+        scene.world.wires().unmute(collection);
+        restartAll();
+        giveUp("ledger/1");
+        scene.pass(10);
+    }
+
+    private void restartAll() {
+        scene.cluster.running().forEach(host -> host.machine.crash());
+        scene.cluster.members().forEach(Host::start);
+        scene.pass(30);
+    }
+
+    private int groupOf(String collection) {
+        return scene.call("create_collection { name: '" + collection + "' }")
+                .getCollection()
+                .getId();
     }
 
     /// A stall ends a convoy only at its leader's next look, and one has just passed when this returns.

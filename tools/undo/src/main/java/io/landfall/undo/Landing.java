@@ -85,7 +85,8 @@ record Landing(List<Outcome> outcomes, Map<Key, Written> writes) {
                         .filter(known -> !known.getWithoutRevisions())
                         .or(() -> cluster.lookUp(fate.getAttempt()))
                         .filter(known -> !known.getWithoutRevisions())
-                        .orElseThrow(() -> new Refusal("it is still landing. Try again"));
+                        .orElseThrow(() -> new Refusal(
+                                "it is still landing. Try again, unless one of its collections was given up"));
             case DECLINED -> throw new Refusal("it was declined, and wrote nothing");
             case LOST ->
                 throw new Refusal(

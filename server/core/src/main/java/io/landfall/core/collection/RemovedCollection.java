@@ -11,6 +11,7 @@ import io.landfall.core.model.PartState;
 import io.landfall.core.model.Reason;
 import io.landfall.core.model.Ticket;
 import io.landfall.core.wire.Bytes;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// Answers for a dropped collection whose group is gone, as its last leader would have. Any node can, from its catalog.
@@ -21,6 +22,7 @@ public record RemovedCollection(int group, long droppedAt) {
             case ToCollection.Pend pend -> refusal(pend.ticket(), ToCollection.Pend.QUESTION);
             case ToCollection.Step step
             when step.verb() == Verb.INQUIRE || step.verb() == Verb.CANCEL -> refusal(step.ticket(), step.question());
+            case ToCollection.ListOrphans asked -> new ToLedger.Orphans(asked.survey(), group, List.of(), List.of());
             case ToGroup.AskConvoy asked ->
                 new ToGateway.ConvoyReported(asked.convoy(), new ConvoyReport.Unknown(group));
             case ToGroup.CopyRows _ -> new ToGateway.Records(new byte[0], Bytes.EMPTY, 0, droppedAt, 0);

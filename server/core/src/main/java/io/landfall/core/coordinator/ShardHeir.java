@@ -35,6 +35,8 @@ import java.util.stream.Stream;
 ///
 /// Invariants:
 /// - No part that may have been confirmed is dropped.
+/// - An atomic transaction that was confirmed has a part or a commit's receipt in each of its collections, dropped ones
+///   too, for as long as any of its parts is open. So one that has fewer is lost, even if its refusal is forgotten.
 /// - A transaction that may not end whole or lost is listed with the partials before any part of it lands. Its own name
 ///   has no outcome, so it is listed under one that this shard keeps.
 final class ShardHeir {
@@ -94,7 +96,7 @@ final class ShardHeir {
                     .toList();
             collections().forEach(awaited::add);
         }
-        awaited.removeIf(collection -> context.isGivenUp(collection) || context.isDropped(collection));
+        awaited.removeIf(context::isGivenUp);
         awaited.forEach(collection -> context.send(collection, new ToCollection.ListOrphans(survey, dead)));
         settleIfAllHaveAnswered();
     }
@@ -135,18 +137,19 @@ final class ShardHeir {
             }
         });
         answers.clear();
-        boolean lacksACollection = collections().anyMatch(context::isGivenUp);
-        orphans.forEach((ticket, orphan) -> settle(ticket, requireNonNull(open.get(ticket)), orphan, lacksACollection));
+        long unasked = collections().filter(context::isGivenUp).count();
+        orphans.forEach((ticket, orphan) -> settle(ticket, requireNonNull(open.get(ticket)), orphan, unasked));
     }
 
-    /// @param lacksACollection whether a collection has been given up too, where any part may have landed
-    private void settle(Ticket ticket, TransactionHeader header, Orphan orphan, boolean lacksACollection) {
-        boolean mayBeConfirmed = header.mayBeConfirmedEarly() && !orphan.isBarred;
+    /// @param unasked how many collections have been given up too, where any part may have landed
+    private void settle(Ticket ticket, TransactionHeader header, Orphan orphan, long unasked) {
+        boolean mayAllBeStaged = orphan.openIn.size() + orphan.committedIn.size() + unasked >= header.countedParts();
+        boolean mayBeConfirmed = header.mayBeConfirmedEarly() && !orphan.isBarred && mayAllBeStaged;
         boolean isWhole = header.isAtomic() && !orphan.isBarred && !orphan.committedIn.isEmpty();
         boolean lands = mayBeConfirmed || isWhole || orphan.hasWritten;
         Runnable end =
                 () -> order(!lands ? Verb.DISCARD : header.isAtomic() ? Verb.COMMIT : Verb.FINISH, ticket, orphan);
-        if (!lacksACollection && (isWhole || !lands)) {
+        if (unasked == 0 && (isWhole || !lands)) {
             end.run();
             return;
         }

@@ -52,6 +52,11 @@ public record TransactionOutcome(Kind kind, Reason reason, int otherAttempt, Lis
         return new TransactionOutcome(Kind.PENDING, Reason.NONE, 0, parts, AttemptStamp.NONE);
     }
 
+    /// A part is [PartState.Unknown] here only if it was staged for good, and its collection was then given up.
+    public static TransactionOutcome committed(List<Share> parts) {
+        return new TransactionOutcome(Kind.COMMITTED, Reason.NONE, 0, parts, AttemptStamp.NONE);
+    }
+
     /// Only for a transaction of which no COMMIT can ever be sent, or none has had any effect.
     public static TransactionOutcome lost(Reason reason, List<Share> parts) {
         List<Share> causes = new ArrayList<>(parts.size());
@@ -115,7 +120,8 @@ public record TransactionOutcome(Kind kind, Reason reason, int otherAttempt, Lis
         return new TransactionOutcome(kind, reason, otherAttempt, parts, begun);
     }
 
-    /// Whether it is an atomic transaction's commit, of which some part has yet to get its revision. None is stored so.
+    /// Whether it is an atomic transaction's commit, of which some part has yet to get its revision. It is stored so
+    /// only if that part's collection was given up.
     public boolean lacksRevisions() {
         for (int i = 0; kind == Kind.COMMITTED && i < parts.size(); i++) {
             if (!(parts.get(i).partState instanceof PartState.Committed)) {

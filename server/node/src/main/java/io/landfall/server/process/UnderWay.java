@@ -134,7 +134,8 @@ public sealed interface UnderWay {
 
     /// A copy of the ticket's shard has an outcome for its ID.
     ///
-    /// @param revisions of the parts that landed, by group, and [#UNKNOWN] for one whose collection was given up
+    /// @param revisions of the parts that landed, by group, and [#UNKNOWN] for one whose collection was given up.
+    ///     If the transaction is committed all the same, that part has a revision which no copy has reached
     record Ended(Ticket ticket, Group shard, SortedMap<Integer, Long> revisions) implements UnderWay {
         public static final long UNKNOWN = -1;
 
@@ -144,7 +145,8 @@ public sealed interface UnderWay {
                 if (share.partState() instanceof PartState.Committed(long revision)) {
                     revisions.put(share.collection(), revision);
                 } else if (share.partState() instanceof PartState.Unknown) {
-                    revisions.put(share.collection(), UNKNOWN);
+                    boolean isOwed = outcome.kind() == TransactionOutcome.Kind.COMMITTED;
+                    revisions.put(share.collection(), isOwed ? Long.MAX_VALUE : UNKNOWN);
                 }
             }
             return new Ended(ticket, shard, revisions);

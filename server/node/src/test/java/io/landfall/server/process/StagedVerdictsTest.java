@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.api.Action;
 import io.landfall.api.Part;
+import io.landfall.core.model.PartState;
 import io.landfall.core.model.Ticket;
+import io.landfall.core.model.TransactionOutcome;
 import io.landfall.server.process.StagedVerdicts.Verdict;
 import io.landfall.server.process.UnderWay.Begun;
 import io.landfall.server.process.UnderWay.Ended;
@@ -43,6 +45,15 @@ class StagedVerdictsTest {
         TreeMap<Integer, Long> revisions = new TreeMap<>(Map.of(30, Ended.UNKNOWN, 31, 7L));
 
         assertThat(verdict(SHARD, new Ended(TICKET, SHARD, revisions))).isEqualTo(Verdict.IN_DOUBT);
+    }
+
+    @Test
+    void aCommitsPartLandsThoughItsCollectionWasGivenUpBeforeItHadARevision() {
+        TransactionOutcome commit = TransactionOutcome.committed(List.of(
+                new TransactionOutcome.Share(30, PartState.Unknown.UNRECORDED),
+                new TransactionOutcome.Share(31, new PartState.Committed(7))));
+
+        assertThat(verdict(SHARD, Ended.of(TICKET, SHARD, commit))).isEqualTo(Verdict.LANDS);
     }
 
     @Test
