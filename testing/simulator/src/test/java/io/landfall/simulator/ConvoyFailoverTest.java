@@ -143,7 +143,7 @@ class ConvoyFailoverTest {
                 Duration.ZERO,
                 Duration.ZERO,
                 1 << 20,
-                NodeSettings.defaults(),
+                NodeSettings.defaults().withConvoys(true),
                 false);
         private final SimulatedCluster cluster;
         private final Calls calls;

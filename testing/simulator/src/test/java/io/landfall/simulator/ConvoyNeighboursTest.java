@@ -18,7 +18,9 @@ class ConvoyNeighboursTest {
     private static final int TRIES = 25;
 
     @AutoClose
-    private final Scene scene = new Scene(SimulatedCluster::giveEveryMachineSeveralLoops, Plans.idle(5, List.of("a")));
+    private final Scene scene = new Scene(
+            SimulatedCluster::giveEveryMachineSeveralLoops,
+            Plans.idle(5, List.of("a")).withConvoys(true));
 
     @Test
     void aFusedCommitEndsAFollowersWaitAtOnce() {

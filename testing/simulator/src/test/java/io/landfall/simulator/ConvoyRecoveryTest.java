@@ -31,8 +31,9 @@ class ConvoyRecoveryTest {
     private static final int GROUP_OF_THE_SHARD = 1;
     private static final String SECRET = "a secret of customer 17";
 
-    private static final Plan PLAN =
-            Plans.idle(1, IntStream.range(0, 24).mapToObj(i -> "c" + i).toList());
+    private static final Plan PLAN = Plans.idle(
+                    1, IntStream.range(0, 24).mapToObj(i -> "c" + i).toList())
+            .withConvoys(true);
 
     @AutoClose
     private final Scene scene = new Scene(SimulatedCluster::giveEveryMachineSeveralLoops, PLAN);

@@ -17,8 +17,9 @@ import org.junit.jupiter.api.Test;
 
 /// Whole nodes with a running convoy. All times are simulated.
 class ConvoyTest {
-    private final Scene scene =
-            new Scene(SimulatedCluster::giveEveryMachineSeveralLoops, Plans.idle(2, List.of("a", "b", "c")));
+    private final Scene scene = new Scene(
+            SimulatedCluster::giveEveryMachineSeveralLoops,
+            Plans.idle(2, List.of("a", "b", "c")).withConvoys(true));
     private int probes;
 
     @BeforeEach
@@ -237,7 +238,9 @@ class ConvoyTest {
 
     @Test
     void aCellWhoseLeadersAreSpreadFormsNoConvoy() {
-        try (Scene spread = new Scene(SimulatedCluster::giveEveryMachineOneLoop, Plans.idle(5, List.of("a", "b")))) {
+        try (Scene spread = new Scene(
+                SimulatedCluster::giveEveryMachineOneLoop,
+                Plans.idle(5, List.of("a", "b")).withConvoys(true))) {
             spread.pass(10);
             for (int i = 0; i < 20; i++) {
                 spread.commit(part("a", put("key", i, "")));

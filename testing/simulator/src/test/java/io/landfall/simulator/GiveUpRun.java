@@ -55,7 +55,7 @@ final class GiveUpRun implements AutoCloseable {
         scene = new Scene(
                 seed,
                 isGathered ? SimulatedCluster::giveEveryMachineSeveralLoops : _ -> {},
-                Plans.idle(SHARDS, COLLECTIONS));
+                Plans.idle(SHARDS, COLLECTIONS).withConvoys(isGathered));
     }
 
     List<String> findings() {

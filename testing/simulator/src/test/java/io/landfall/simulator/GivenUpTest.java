@@ -44,7 +44,9 @@ class GivenUpTest {
             .orElseThrow();
 
     @AutoClose
-    private final Scene scene = new Scene(SimulatedCluster::giveEveryMachineSeveralLoops, "alive", "dead");
+    private final Scene scene = new Scene(
+            SimulatedCluster::giveEveryMachineSeveralLoops,
+            Plans.idle(2, List.of("alive", "dead")).withConvoys(true));
 
     @TempDir
     Path folder;

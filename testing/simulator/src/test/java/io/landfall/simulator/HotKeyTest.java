@@ -24,7 +24,7 @@ class HotKeyTest {
     private static final int BOOKINGS = 200;
 
     private final World world = new World(1);
-    private final Plan plan = Plans.idle(3, List.of("stock", "orders")).withConvoys(false);
+    private final Plan plan = Plans.idle(3, List.of("stock", "orders"));
     private final SimulatedCluster cluster = new SimulatedCluster(world, plan);
     private final Calls calls =
             new Calls(world, cluster, new Diary(world, History.builder(Conditions.ANY_FAULTS), null));

@@ -114,7 +114,7 @@ class LivingTogetherTest {
     }
 
     private void start(int clusterVersion) {
-        NodeSettings usual = NodeSettings.defaults();
+        NodeSettings usual = NodeSettings.defaults().withConvoys(true);
         BalancingSettings balancing = usual.balancing();
         NodeSettings settings = new NodeSettings(
                 usual.protocol(),

@@ -36,8 +36,9 @@ class MetadataTest {
 
     @Test
     void aFusedCommitKeepsThemForLookupsAndTheStream() {
-        try (Scene scene =
-                new Scene(SimulatedCluster::giveEveryMachineSeveralLoops, Plans.idle(2, List.of("a", "b")))) {
+        try (Scene scene = new Scene(
+                SimulatedCluster::giveEveryMachineSeveralLoops,
+                Plans.idle(2, List.of("a", "b")).withConvoys(true))) {
             String cursor = "";
             Outcome fused = Outcome.getDefaultInstance();
             for (int tries = 0; tries < 300 && scene.count("fused") == 0; tries++) {

@@ -222,7 +222,8 @@ class OverloadSceneTest {
     @Test
     void soIsItInAConvoy() {
         scene = new Scene(
-                cluster -> cluster.members().forEach(host -> host.nameItsMachine("one")), Plans.idle(5, COLLECTIONS));
+                cluster -> cluster.members().forEach(host -> host.nameItsMachine("one")),
+                Plans.idle(5, COLLECTIONS).withConvoys(true));
         scene.cluster.members().forEach(host -> host.machine.chargeForMessages(MESSAGE));
 
         assertThat(modestWaitBeside(Kind.BLIND, 10)).isLessThan(Duration.ofSeconds(1));

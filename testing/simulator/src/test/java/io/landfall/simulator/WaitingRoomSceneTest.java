@@ -53,7 +53,7 @@ class WaitingRoomSceneTest {
     @ParameterizedTest
     @ValueSource(ints = {5, 10})
     void popularKeysServeFiveTimesWhatOneDoesAndOppositeOrdersFourFifths(int nodes) {
-        start(new Scene(Plans.idle(nodes, 3, COLLECTIONS).withConvoys(false)));
+        start(new Scene(Plans.idle(nodes, 3, COLLECTIONS)));
         double one = servedOf(80, () -> new Function(HOT));
 
         assertThat(servedOf(80, () -> shuffled(HOT, new Step("b", "hot", INCREMENT))))

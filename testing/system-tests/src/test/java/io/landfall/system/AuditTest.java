@@ -22,14 +22,21 @@ class AuditTest {
     }
 
     @Test
-    void alsoInTwoRounds(@TempDir Path folder) throws Exception {
-        assertSucceeds(folder, "../audit/run", "--short", "--node-option=--no-convoys");
+    void alsoInConvoys(@TempDir Path folder) throws Exception {
+        assertSucceeds(folder, "../audit/run", "--short", "--node-option=--convoys");
     }
 
     @Test
     void alsoWhenPowerCutsUnderAConvoyDropAndTearUnsyncedWrites(@TempDir Path folder) throws Exception {
         assumeTrue(System.getenv("CI") != null || isOnThePath("cc"), "dropping writes needs a C compiler");
-        assertSucceeds(folder, "../audit/run", "--short", "--faults", "lose_unsynced", "tear_unsynced");
+        assertSucceeds(
+                folder,
+                "../audit/run",
+                "--short",
+                "--node-option=--convoys",
+                "--faults",
+                "lose_unsynced",
+                "tear_unsynced");
     }
 
     @Test

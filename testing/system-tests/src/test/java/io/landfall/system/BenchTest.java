@@ -4,7 +4,6 @@ import static io.landfall.system.TestCluster.unique;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.landfall.api.Faults;
 import io.landfall.bench.BenchCommand;
 import io.landfall.local.FreePorts;
 import io.landfall.ycsb.LandfallDb;
@@ -156,8 +155,6 @@ class BenchTest {
 
     @Test
     void tracedBookingsAreFollowedThroughBothRounds(@TempDir Path dir) {
-        // Under any stall nothing is fused.
-        cluster.setFaults(TestCluster.stall("unused", Faults.Stall.Step.COMMIT));
         Path picture = dir.resolve("hops.svg");
 
         JsonNode result = bench("--rate 100 --seconds 1 --collections 15 --hops-every 1 --hops " + picture)

@@ -38,6 +38,23 @@ class ClientTest {
     final String first = cluster.newCollection("first");
     private final String second = cluster.newCollection("second");
 
+    /// A leader may move at any time, which costs a call or two. Chance would have four calls in five forwarded.
+    @Test
+    void callsGoStraightToTheirLeadersOnceThoseAreKnown() {
+        Runnable book = () -> IntStream.range(0, 100)
+                .forEach(_ -> assertThat(landfall.transact(
+                                unique("direct"), tx -> tx.put(first, "n", tx.readInt(first, "n") + 1)))
+                        .isInstanceOf(Outcome.Committed.class));
+        cluster.awaitEvenLeaders();
+        book.run();
+        long before = cluster.counter("forwarded");
+        book.run();
+        long forwarded = cluster.counter("forwarded") - before;
+
+        assertThat(before).isPositive();
+        assertThat(forwarded).isLessThan(30);
+    }
+
     @Test
     void aTransactionThatIsSlowToCrossIsNotStartedAgain() throws IOException {
         try (var link = new SlowUplink(cluster.nodes().node(0).api(), 150_000);

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /// A successor finds a booking's lane overtaken, and has frozen one of its other two parts when every node is killed.
-@TwoRounds
 class FrozenPartsTest {
     @RegisterExtension
     static final TestCluster cluster = new TestCluster(5).withSteadyLeaders();

@@ -35,7 +35,9 @@ class GiveUpTest {
     void start() {
         nodes = LocalCluster.up(
                 folder.resolve("nodes"),
-                TestCluster.settings(5).withLedgerShards(1).withNodeOptions("--tiny-log", "--steady-leaders"));
+                TestCluster.settings(5)
+                        .withLedgerShards(1)
+                        .withNodeOptions("--convoys", "--tiny-log", "--steady-leaders"));
     }
 
     @AfterEach

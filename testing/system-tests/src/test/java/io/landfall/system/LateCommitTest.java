@@ -25,7 +25,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /// A transaction's COMMIT reaches orders, and is kept from lanes. Its own checks in lanes would pass to the end.
-@TwoRounds
 class LateCommitTest {
     @RegisterExtension
     static final TestCluster cluster = new TestCluster(5).withSteadyLeaders();

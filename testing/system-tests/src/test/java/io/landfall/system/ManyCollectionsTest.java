@@ -10,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-@TwoRounds
 class ManyCollectionsTest {
     @RegisterExtension
     static final TestCluster cluster = new TestCluster(5);

@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /// A booking's COMMIT reaches invoices but not capacity. What becomes of it depends only on whether a rival comes.
-@TwoRounds
 class PartialsTest {
     @RegisterExtension
     static final TestCluster cluster = new TestCluster(5).withSteadyLeaders();

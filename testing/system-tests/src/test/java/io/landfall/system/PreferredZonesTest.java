@@ -64,8 +64,8 @@ class PreferredZonesTest {
                                 List.of(nodes)));
     }
 
-    /// A cell may be gathered at any time, and then only one or two of them lead.
+    /// Spread leaders use every preferred node.
     boolean areAsPreferred(List<Integer> leading, List<Integer> preferred) {
-        return !leading.isEmpty() && preferred.containsAll(leading);
+        return leading.equals(preferred);
     }
 }

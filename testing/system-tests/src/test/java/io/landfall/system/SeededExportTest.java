@@ -127,7 +127,8 @@ class SeededExportTest {
 
     private LocalCluster formAtTheFirstVersion() {
         LocalCluster nodes = LocalCluster.create(
-                folder.resolve("old"), TestCluster.settings(5).withLedgerShards(1));
+                folder.resolve("old"),
+                TestCluster.settings(5).withLedgerShards(1).withNodeOptions("--convoys"));
         clusters.add(nodes);
         nodes.members().forEach(nodes::launch);
         nodes.members().forEach(nodes::start);

@@ -24,7 +24,7 @@ final class Tortures {
     }
 
     static Report survive(Scenario scenario, boolean convoys, Duration length) throws IOException {
-        String name = scenario + (convoys ? "" : "-in-two-rounds");
+        String name = scenario + (convoys ? "-in-convoys" : "");
         Path evidence = Path.of("target", "torture", name);
         Report report;
         try {
@@ -46,7 +46,7 @@ final class Tortures {
                         scenario,
                         SEED,
                         length.toSeconds(),
-                        convoys ? "" : " --no-convoys")
+                        convoys ? " --convoys" : "")
                 .isTrue();
         return report;
     }

@@ -30,9 +30,10 @@ public record Torture(TorturePlan plan, Path evidence, boolean keep, Consumer<St
                         .withNodeOptions(scenario.nodeOptions());
         // A lifetime draws its nodes and their loops, and most such clusters are never gathered.
         boolean gathers = plan.convoys() && !scenario.lastsALifetime();
-        if (!plan.convoys()) {
-            settings = settings.withNodeOptions("--no-convoys");
-        } else if (gathers) {
+        if (plan.convoys()) {
+            settings = settings.withNodeOptions("--convoys");
+        }
+        if (gathers) {
             settings = settings.withNodeOptions(BothWays.loopsToGather(NODES));
         }
         Files.createDirectories(evidence);

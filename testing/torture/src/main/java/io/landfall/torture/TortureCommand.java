@@ -74,8 +74,11 @@ public final class TortureCommand implements Callable<Integer> {
             description = "Keeps the history and the nodes' logs here. Without it, they are kept only after a failure.")
     private @Nullable Path dir;
 
-    @Option(names = "--no-convoys", description = "Gives the nodes this option, so that everything takes two rounds.")
-    private boolean noConvoys;
+    @Option(
+            names = "--convoys",
+            negatable = true,
+            description = "Gives the nodes this option. Default: only in the scenario of that name.")
+    private @Nullable Boolean convoys;
 
     @Option(names = "--json", description = "Prints the verdicts as JSON.")
     private boolean json;
@@ -92,11 +95,15 @@ public final class TortureCommand implements Callable<Integer> {
             throw new ParameterException(
                     spec.commandLine(), "a scenario needs a cluster of its own; leave out --cluster");
         }
-        if (noConvoys && (cluster != null || scenario == Scenario.CONVOYS)) {
-            throw new ParameterException(spec.commandLine(), "--no-convoys goes with neither --cluster nor convoys");
+        if (convoys != null && cluster != null) {
+            throw new ParameterException(spec.commandLine(), "the nodes of --cluster have their own options");
+        }
+        boolean withConvoys = Objects.requireNonNullElse(convoys, scenario == Scenario.CONVOYS);
+        if (!withConvoys && scenario == Scenario.CONVOYS) {
+            throw new ParameterException(spec.commandLine(), "this scenario needs convoys; leave out --no-convoys");
         }
         var plan = new TorturePlan(
-                seed, rate, Duration.ofSeconds(seconds), Duration.ofSeconds(healSeconds), nodes, episodes, !noConvoys);
+                seed, rate, Duration.ofSeconds(seconds), Duration.ofSeconds(healSeconds), nodes, episodes, withConvoys);
         Path evidence = dir != null ? dir : Files.createTempDirectory("landfall-torture");
         var torture =
                 new Torture(plan, evidence, dir != null, spec.commandLine().getErr()::println);

@@ -11,7 +11,7 @@ import java.util.Set;
 /// @param patience how long to wait for something that must happen, such as healing, before calling it a failure
 /// @param founders how many nodes form the cluster, in the scenarios that can vary it; 0 lets the seed decide
 /// @param episodes the only ones that those scenarios play, to narrow a failure down; empty for all
-/// @param convoys false for nodes that take two rounds for everything
+/// @param convoys whether the nodes get `--convoys`
 public record TorturePlan(
         long seed, int rate, Duration length, Duration patience, int founders, Set<String> episodes, boolean convoys) {
     public static final int DEFAULT_RATE = 600;
@@ -19,7 +19,7 @@ public record TorturePlan(
 
     public static TorturePlan of(long seed, Duration length) {
         return new TorturePlan(
-                seed, DEFAULT_RATE, length, Duration.ofSeconds(DEFAULT_PATIENCE_SECONDS), 0, Set.of(), true);
+                seed, DEFAULT_RATE, length, Duration.ofSeconds(DEFAULT_PATIENCE_SECONDS), 0, Set.of(), false);
     }
 
     public TorturePlan withConvoys(boolean next) {

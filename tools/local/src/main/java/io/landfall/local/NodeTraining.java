@@ -43,7 +43,7 @@ public final class NodeTraining {
         settings = LocalSettings.of(5, FreePorts.base())
                 .withLedgerShards(10)
                 .withZones(5)
-                .withNodeOptions("--share-cores", "--loops=2");
+                .withNodeOptions("--share-cores", "--loops=2", "--convoys");
         cluster = LocalCluster.create(dir, settings);
     }
 

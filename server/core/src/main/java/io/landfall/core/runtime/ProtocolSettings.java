@@ -14,6 +14,6 @@ public record ProtocolSettings(int depth, Duration turn, Duration patience, bool
     }
 
     public static ProtocolSettings defaults() {
-        return new ProtocolSettings(256, Duration.ofMillis(200), Duration.ofMillis(10), true);
+        return new ProtocolSettings(256, Duration.ofMillis(200), Duration.ofMillis(10), false);
     }
 }

@@ -77,15 +77,16 @@ final class SettingsOptions {
     @Option(names = "--ignore-load", description = "Moves no leader or collection because of its load.")
     boolean ignoreLoad;
 
-    /// With `--no-convoys` a group without a majority can never stop another, and the leaders stay spread. That is
-    /// not the default, because every transaction then takes two rounds and two fsyncs, and waits about four times
-    /// as long. Give it to every node if that case matters more than the wait. See journal/convoys-by-default.md.
+    /// Gathers a cell's leaders on one node, which commits in one round and one fsync, so that a transaction waits
+    /// about a quarter as long while the load fits that node. Off, because a group that loses its majority together
+    /// with that node then stops the others, and because a load that outgrows the node is shed while the leaders
+    /// spread. Turn it on if the peak fits one node and the wait matters more than those risks. See
+    /// journal/two-rounds-by-default.md.
     @Option(
             names = "--convoys",
             negatable = true,
-            defaultValue = "true",
-            fallbackValue = "true",
-            description = "Gathers leaders on one node, which commits in one round (on). The same on all nodes.")
+            description = "Gathers leaders on one node, which commits in one round (off). Transactions wait less, but a"
+                    + " group without a majority can stop the others. The same on all nodes.")
     boolean convoys = USUAL.protocol().convoys();
 
     /// Saves connections and packets in a cluster whose load would not yet call for relays. Off, because each relayed

@@ -11,16 +11,17 @@ import picocli.CommandLine.Model.OptionSpec;
 class SettingsOptionsTest {
     @ParameterizedTest
     @CsvSource({
-        ", , true",
+        ", , false",
         "--convoys, , true",
         "--no-convoys, , false",
         ", false, false",
         ", true, true",
         "--convoys, false, true",
+        "--convoys, true, true",
         "--no-convoys, false, false",
         "--no-convoys, true, false"
     })
-    void convoysAreOnUnlessTurnedOffAndTheCommandLineWins(
+    void convoysAreOffUnlessTurnedOnAndTheCommandLineWins(
             @Nullable String word, @Nullable String variable, boolean expected) {
         SettingsOptions options = new SettingsOptions();
 

@@ -5,7 +5,7 @@ import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
-/// The class's [TestCluster] runs with `--no-convoys`, so its leaders are spread and nothing is fused.
+/// The class's [TestCluster] runs with `--convoys`, so its leaders are gathered and most transactions are fused.
 @Target(ElementType.TYPE)
 @Retention(RetentionPolicy.RUNTIME)
-@interface TwoRounds {}
+@interface WithConvoys {}

@@ -1,4 +1,0 @@
-package io.landfall.system;
-
-@TwoRounds
-class CrashInTwoRoundsTest extends CrashTest {}

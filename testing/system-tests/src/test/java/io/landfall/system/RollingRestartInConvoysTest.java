@@ -1,0 +1,4 @@
+package io.landfall.system;
+
+@WithConvoys
+class RollingRestartInConvoysTest extends RollingRestartTest {}
