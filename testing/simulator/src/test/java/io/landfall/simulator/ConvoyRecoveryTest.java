@@ -21,6 +21,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// One node leads a convoy of the only shard and the collections `a`, `b` and `c`, and is lost in the middle of a
 /// block.
@@ -119,7 +121,7 @@ class ConvoyRecoveryTest {
         assertThat(waits()).flatMap(Convoys.Wait::getStoppedList).isEmpty();
     }
 
-    /// See "By default, one group without a majority can stop the others" among the known issues.
+    /// See "With `--convoys`, one group without a majority can stop the others" among the known issues.
     @Test
     void knownIssueACollectionWithAMajorityWaitsForOneWithout() {
         stopTheConvoy("split", addTo(a, b));
@@ -145,6 +147,29 @@ class ConvoyRecoveryTest {
 
         assertThat(scene.keys(a)).isEqualTo(scene.keys(b));
         awaitNothingLeft();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 5})
+    void nodesThatComeBackWithoutConvoysKeepTheWholeBlocksAndDiscardTheRest(int withoutConvoys) {
+        scene.commit(addTo(a, b));
+        muteEntriesOfB();
+        start("split", addTo(a, b));
+        loseTheLeader();
+        others().forEach(host -> host.machine.crash());
+        scene.world.wires().unmuteAll();
+        scene.cluster.members().subList(0, withoutConvoys).forEach(host -> host.setConvoys(false));
+        // The old leader has the share in its log, so it must not be elected.
+        others().forEach(Host::start);
+        scene.pass(20);
+
+        assertCounters(2, 2);
+        awaitNothingLeft();
+        scene.pass(60);
+        scene.commit(addTo(a, b));
+        assertCounters(3, 3);
+        assertThat(scene.count("fused")).isZero();
+        assertThat(scene.cluster.members()).allMatch(host -> ledBy(host).size() >= 3);
     }
 
     @Test

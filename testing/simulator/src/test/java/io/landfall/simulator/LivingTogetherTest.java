@@ -84,6 +84,25 @@ class LivingTogetherTest {
     }
 
     @Test
+    void nodesThatRollToTheDefaultDissolveTheGatherings() {
+        start(ClusterVersion.HIGHEST);
+        book(100);
+        assertThat(fusedShareOver(5)).isGreaterThan(0.8);
+
+        long dissolved = 0;
+        for (Host host : scene().cluster.members()) {
+            dissolved += host.status().getCountersOrDefault("gathering_dissolved", 0);
+            host.setConvoys(false);
+            host.machine.crash();
+            host.start();
+            book(5);
+        }
+
+        assertThat(dissolved + scene().count("gathering_dissolved")).isEqualTo(MARKETS);
+        assertThat(fusedShareOver(5)).isZero();
+    }
+
+    @Test
     void nothingIsGatheredUntilAnUpgradeIsFinalized() {
         start(ClusterVersion.GATHERINGS - 1);
         book(75);

@@ -122,11 +122,20 @@ final class GatheringPlanner {
                     byCollection.remove(group, each);
                 }
             }
-            if (each.collections.isEmpty() || !isOneOfSeveralFives(draft, each.cell)) {
+            if (each.collections.isEmpty()
+                    || !isOneOfSeveralFives(draft, each.cell)
+                    || hasConvoysOff(draft, each.cell)) {
                 dissolve(each);
             }
         }
         gatherings.forEach(each -> giveShards(draft, each));
+    }
+
+    /// Such nodes send no samples, so the gathering would pass for idle, and keep its collections for ever.
+    private boolean hasConvoysOff(PlacementDraft draft, int cell) {
+        return draft.nodesOf(cell).stream()
+                .anyMatch(node -> reports.hasReported(node.id())
+                        && !reports.vitals(node.id()).formsConvoys());
     }
 
     /// The groups of a larger cell have different voters, and so no convoy.

@@ -85,6 +85,8 @@ final class SettingsOptions {
     @Option(
             names = "--convoys",
             negatable = true,
+            defaultValue = "false",
+            fallbackValue = "true",
             description = "Gathers leaders on one node, which commits in one round (off). Transactions wait less, but a"
                     + " group without a majority can stop the others. The same on all nodes.")
     boolean convoys = USUAL.protocol().convoys();
