@@ -45,6 +45,21 @@ A cache fits one JDK build and one set of jars, so a tarball cannot carry it.
 
 The cost is that minute in each step of a rolling upgrade, and once after a JDK's update, which may be in an outage. `LANDFALL_TRAINING=off` skips it.
 
+### Later: only when asked
+
+A review of the design found two ways in which training could hurt the node that it was meant to help, and both were removed.
+
+- **A start waited for it.** That was 124 to 227 s and 3 GB on machines of two cores, and an unattended update of the JDK would bring it into the next outage. Now only `landfall train` and the image's build train. The price is that an operator who leaves the command out has the cold figures above.
+- **A serving node initialized the training's 6,100 classes,** one each millisecond, so that [a convoy's deputy](convoy-failover.md#a-warm-deputy) would compile a leader's code early. It swallowed every `LinkageError`. An initializer that failed by chance, for want of a file descriptor say, would leave its class dead until a restart, and two threads that enter a cycle of initializers from both ends deadlock. Nobody saw either happen.
+
+| For those classes | Verdict |
+| --- | --- |
+| Initialize them before any other thread runs | No deadlock, but the start waits, the libraries are not yet configured, and most methods then never reached C2 |
+| Only the project's own | Their initializers call the libraries' |
+| **Initialize none** | **Chosen.** With [spread leaders](two-rounds-by-default.md) every node runs a leader's code from its start. A deputy under `--convoys` is cold again: its worst second after a takeover had a p99 of 709 and 2,392 ms, against 342 and 434 |
+
+The training now runs with the default settings, so its profiles have no convoy in them. The new profiles have not been timed against the old.
+
 ## What it does not cover
 
 The training has no TLS, no HTTP, no backup and no move of a member, so those paths are as cold as before.

@@ -2,7 +2,6 @@ package io.landfall.cli;
 
 import io.landfall.local.HostNodes;
 import io.landfall.local.Hosts;
-import io.landfall.local.NodeCache;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
@@ -30,7 +29,6 @@ final class HostCommand {
             throws IOException, InterruptedException {
         Hosts.Host host = Hosts.read(file)
                 .named(name != null ? name : InetAddress.getLocalHost().getHostName());
-        NodeCache.prepare();
         new HostNodes(dir).up(host, nodeOptions == null ? List.of() : nodeOptions);
         System.out.println("Listening at " + String.join(",", host.apis())
                 + "\nOnce every host is up, form a new cluster with: ./landfall init --hosts " + file);

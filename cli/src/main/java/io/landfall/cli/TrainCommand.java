@@ -7,7 +7,7 @@ import picocli.CommandLine.Command;
 
 @Command(
         name = "train",
-        description = "Prepares this build's nodes for failures, which their first start would otherwise wait for.",
+        description = "Lets this build's nodes reach their full speed sooner, after a start and in a failure.",
         footer = "%nSee docs/operating/deploy.md.")
 final class TrainCommand implements Callable<Integer> {
     @Override

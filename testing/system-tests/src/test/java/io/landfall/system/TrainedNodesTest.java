@@ -20,21 +20,25 @@ import org.junit.jupiter.api.io.TempDir;
 /// The ahead-of-time cache of a node, as the launcher makes and uses it.
 class TrainedNodesTest {
     private static final String NOTICE = "training this build";
+    private static final String SMALL_NODE = "-Xmx512m -XX:ActiveProcessorCount=2";
 
     @TempDir
     Path temp;
 
     @Test
-    void theFirstStartTrainsAndLaterOnesUseTheResultUnlessItIsDamaged() throws IOException {
+    void nodesStartWithoutTrainingAndUseItsResultUnlessItIsDamaged() throws IOException {
         Path dir = temp.resolve("cluster");
         Path cache = temp.resolve("the cache");
-        assertThat(landfall(cache, "cluster", "up", "--dir", dir, "--base-port", FreePorts.base())
-                        .succeeded()
-                        .err())
-                .contains(NOTICE)
-                .doesNotContain("could not be trained");
+        landfall(cache, "cluster", "up", "--dir", dir, "--base-port", FreePorts.base())
+                .succeeded();
         LocalCluster nodes = LocalCluster.open(dir);
         try {
+            landfall(cache, "cluster", "down", "--dir", dir).succeeded();
+            assertThat(cache).doesNotExist();
+
+            assertThat(landfall(cache, "train").succeeded().err()).contains(NOTICE);
+            assertThat(landfall(cache, "train").succeeded().err()).doesNotContain(NOTICE);
+            landfall(cache, "cluster", "up", "--dir", dir).succeeded();
             Path file = onlyLargeFileIn(cache);
             assertThat(nodes.members()).allMatch(node -> hasMapped(nodes, node, file));
             assertThat(nodes.members())
@@ -43,8 +47,6 @@ class TrainedNodesTest {
                                     temp.resolve("code-" + nodes.node(node).pid()))
                             .content()
                             .contains("AOT Code Cache is empty"));
-            assertThat(Files.readAllLines(file.resolveSibling("classes")))
-                    .contains("io.landfall.server.convoy.RunningConvoy", "io.landfall.server.convoy.Takeover");
             assertThat(ProcessHandle.allProcesses()
                             .map(process -> process.info().commandLine()))
                     .as("what the training left running")
@@ -73,7 +75,7 @@ class TrainedNodesTest {
     }
 
     @Test
-    void aStartWhoseProcessGroupIsKilledLeavesNoNodeOfItsTraining() throws IOException {
+    void aTrainingWhoseProcessGroupIsKilledLeavesNoNode() throws IOException {
         Path cache = temp.resolve("cache");
         ProcessBuilder builder = new ProcessBuilder("setsid", Command.LANDFALL, "train");
         builder.environment().put("LANDFALL_CACHE", cache.toString());
@@ -91,21 +93,33 @@ class TrainedNodesTest {
     }
 
     @Test
-    void helpAndWrongOptionsWaitForNoTraining() {
+    void aNodeOfItsOwnListensWithoutTraining() throws IOException, InterruptedException {
         Path cache = temp.resolve("cache");
-        assertThat(landfall(cache, "node", "--help").succeeded().err()).isEmpty();
-        assertThat(landfall(cache, "node", "--no-such-option").err()).doesNotContain(NOTICE);
+        String api = "127.0.0.1:" + FreePorts.base();
+        ProcessBuilder builder = new ProcessBuilder(
+                Command.LANDFALL, "node", "--data", temp.resolve("data").toString(), "--api", api, "--share-cores");
+        builder.environment().put("LANDFALL_CACHE", cache.toString());
+        builder.environment().put("LANDFALL_NODE_JAVA_OPTS", SMALL_NODE);
+        Path output = temp.resolve("node.log");
+        Process node = builder.redirectErrorStream(true)
+                .redirectOutput(output.toFile())
+                .start();
+        try {
+            Await.until(
+                    "it listens",
+                    () -> Command.run(Map.of(), "curl", "-sf", api + "/livez").exit() == 0);
+        } finally {
+            node.destroyForcibly().waitFor();
+        }
+
         assertThat(cache).doesNotExist();
     }
 
     @Test
-    void nodesStartThoughTheCacheCannotBeWritten() throws IOException {
-        Path dir = temp.resolve("cluster");
+    void trainingSaysSoIfTheCacheCannotBeWritten() throws IOException {
         Path cache = Files.createFile(temp.resolve("a-file")).resolve("cache");
-        Command.Result up = landfall(cache, "cluster", "up", "--dir", dir, "--base-port", FreePorts.base());
-        NodeLogs.collectAndDestroy(LocalCluster.open(dir));
 
-        assertThat(up.succeeded().err()).contains("could not be trained", "LANDFALL_CACHE");
+        assertThat(landfall(cache, "train").error()).contains("a-file");
     }
 
     private static long nodesIn(Path cache) {
@@ -137,13 +151,7 @@ class TrainedNodesTest {
     private Command.Result landfall(Path cache, Object... arguments) {
         String codeLog = " -Xlog:aot+codecache+init:file=" + temp.resolve("code-%p");
         return Command.run(
-                Map.of(
-                        "LANDFALL_CACHE",
-                        cache.toString(),
-                        "LANDFALL_TRAINING",
-                        "on",
-                        "LANDFALL_NODE_JAVA_OPTS",
-                        "-Xmx512m -XX:ActiveProcessorCount=2" + codeLog),
+                Map.of("LANDFALL_CACHE", cache.toString(), "LANDFALL_NODE_JAVA_OPTS", SMALL_NODE + codeLog),
                 Stream.concat(Stream.of(Command.LANDFALL), Stream.of(arguments).map(String::valueOf))
                         .toArray(String[]::new));
     }

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 ///
 /// A JVM compiles only the branches that it has seen, and throws that code away when another is taken. Without the
 /// cache a node's first failure therefore makes it compile its busiest code again, just when it has most to do.
-/// See `journal/trained-nodes.md`.
+/// Only `landfall train` makes the cache, since a node's start may be in an outage. See `journal/trained-nodes.md`.
 public final class NodeCache {
     /// The launcher sets this. A node that is started in any other way has no cache.
     private static final String FILE = "LANDFALL_TRAINED";
@@ -36,52 +36,26 @@ public final class NodeCache {
                 .orElse(List.of());
     }
 
-    /// Has the node compile all that the training compiled, from its start. That costs some seconds of a core.
+    /// Has the node compile what the training compiled as soon as its classes are in use, and not at the first call.
     static List<String> eagerFlags() {
         return file().filter(file -> file.toFile().length() > 0)
                 .map(file -> List.of(
                         "-XX:+UnlockExperimentalVMOptions",
                         "-XX:+AOTCompileEagerly",
                         "-XX:+UnlockDiagnosticVMOptions",
-                        "-XX:+SkipTier2IfPossible",
-                        "-Dlandfall.trained-classes=" + classesBeside(file)))
+                        "-XX:+SkipTier2IfPossible"))
                 .orElse(List.of());
-    }
-
-    /// The list of the classes that the training used.
-    static Path classesBeside(Path file) {
-        return file.resolveSibling("classes");
-    }
-
-    /// Whether a start should wait for [#prepare].
-    public static boolean isDue() {
-        return !"off".equals(System.getenv("LANDFALL_TRAINING"))
-                && file().filter(file -> !Files.exists(file)).isPresent();
-    }
-
-    /// Makes the cache if it is due. A node is right without one, so a failure is only reported.
-    public static void prepare() throws InterruptedException {
-        try {
-            if (isDue()) {
-                var _ = make();
-            }
-        } catch (IOException e) {
-            System.err.println(
-                    "landfall: nodes will be slower in their first failure, since they could not be trained (" + e
-                            + "). LANDFALL_CACHE names another folder for the result.");
-        }
     }
 
     /// Makes the cache unless it exists, and returns its file.
     public static Path make() throws IOException, InterruptedException {
         Path file = file().orElseThrow(() -> new IOException("only the landfall script can name the cache"));
         AotCache cache = new AotCache(file, NodeTraining.recordedFlags(), PASSED_ON::contains);
-        cache.makeOnce(
-                "landfall: training this build for failures. This is done once, and takes about a minute.",
-                recording -> train(cache, recording));
-        if (Files.size(file) == 0) {
-            throw new IOException("an earlier training failed; delete " + file + " to try again");
+        if (file.toFile().length() == 0) {
+            Files.deleteIfExists(file);
         }
+        cache.makeOnce(
+                "landfall: training this build, which takes about a minute.", recording -> train(cache, recording));
         return file;
     }
 
@@ -96,8 +70,7 @@ public final class NodeCache {
                 .toList());
         if (builder.start().waitFor() != 0) {
             NodeTraining.destroyLeftovers(recording);
-            Files.createFile(cache.file());
-            throw new IOException("see " + log + ", and delete " + cache.file() + " to try again");
+            throw new IOException("the training failed; see " + log);
         }
     }
 }

@@ -5,12 +5,10 @@ import io.landfall.api.PreferLeadersRequest;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.ProcessBuilder.Redirect;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /// Runs five small nodes under load, and makes them fail in the common ways, while the JVM of one records what it does.
@@ -24,26 +22,17 @@ public final class NodeTraining {
     /// Only under G1 does a cache get the objects that make starts quick. The other collectors can then read it.
     private static final List<String> RECORDED_JVM = List.of("-Xmx512m", "-XX:+UseG1GC", "-XX:TieredStopAtLevel=4");
 
-    /// In the cluster's folder.
-    private static final String CLASS_LOG = "classes.txt";
-
-    /// It leaves out hidden classes, whose names end with an address.
-    private static final Pattern INITIALIZED = Pattern.compile("Initializing '([\\w/$]+)'");
-
     private static final int RECORDED = 0;
-
-    /// It and the recorded node take turns as the convoy's leader and its deputy.
-    private static final int PARTNER = 1;
 
     private final LocalCluster cluster;
     private final LocalSettings settings;
 
     private NodeTraining(Path dir) {
-        // A node with one loop leads no convoy.
+        // With two loops, work also crosses threads.
         settings = LocalSettings.of(5, FreePorts.base())
                 .withLedgerShards(10)
                 .withZones(5)
-                .withNodeOptions("--share-cores", "--loops=2", "--convoys");
+                .withNodeOptions("--share-cores", "--loops=2");
         cluster = LocalCluster.create(dir, settings);
     }
 
@@ -88,26 +77,20 @@ public final class NodeTraining {
     }
 
     private void record(Path recording) throws IOException, InterruptedException {
-        launchWith(Stream.of(
-                        RECORDED_JVM,
-                        AotCache.recordingTo(recording),
-                        List.of("-Xlog:class+init:file=" + CLASS_LOG + ":none:filecount=0"))
-                .flatMap(List::stream)
+        launchWith(Stream.concat(RECORDED_JVM.stream(), AotCache.recordingTo(recording).stream())
                 .toList());
         cluster.launch(RECORDED);
         launchWith(List.of("-Xmx320m", "-XX:TieredStopAtLevel=1"));
         cluster.up();
 
-        prefer(RECORDED);
         Process load = startLoad(recording);
         pass(12);
-        failAsAConvoy();
-        failAsASpreadCell();
+        handOverAndBack();
+        failInPairs();
         if (!load.isAlive()) {
             throw new ClusterException("the load ended early");
         }
 
-        listClasses(NodeCache.classesBeside(recording));
         ProcessHandle.of(cluster.node(RECORDED).pid()).ifPresent(ProcessHandle::destroy);
         pass(1);
         load.destroyForcibly();
@@ -115,46 +98,22 @@ public final class NodeTraining {
         AotCache.awaitRecording(recording, () -> cluster.isRunning(RECORDED));
     }
 
-    /// The recorded node hands over, follows, takes over from a dead leader and from a silent one, and is frozen.
-    private void failAsAConvoy() throws InterruptedException {
-        handToThePartner();
-        cluster.kill(PARTNER);
-        pass(2);
-        cluster.start(PARTNER);
-        pass(5);
-        handToThePartner();
-        freeze(PARTNER);
-        freeze(RECORDED);
-    }
-
-    private void listClasses(Path list) throws IOException {
-        Files.write(
-                list,
-                INITIALIZED
-                        .matcher(Files.readString(cluster.dir().resolve(CLASS_LOG)))
-                        .results()
-                        .map(found -> found.group(1).replace('/', '.'))
-                        .toList());
-    }
-
-    private void handToThePartner() throws InterruptedException {
-        prefer(PARTNER);
+    private void handOverAndBack() throws InterruptedException {
+        prefer(1, 2, 3, 4);
         pass(3);
-        prefer(PARTNER, RECORDED);
-        pass(1);
+        prefer();
+        pass(5);
     }
 
-    /// No convoy runs on three nodes, and the cell is not gathered again for some time.
-    private void failAsASpreadCell() throws InterruptedException {
-        prefer();
-        cluster.kill(PARTNER);
-        cluster.kill(2);
+    /// The recorded node takes over from dead leaders and from silent ones, feeds them afterwards, and is frozen.
+    private void failInPairs() throws InterruptedException {
+        Stream.of(1, 2).forEach(cluster::kill);
         pass(5);
-        cluster.start(PARTNER);
-        cluster.start(2);
-        pass(4);
+        Stream.of(1, 2).forEach(cluster::start);
+        pass(8);
         freeze(3, 4);
         freeze(RECORDED, 3);
+        pass(5);
     }
 
     private void prefer(Integer... nodes) {
