@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -60,12 +61,18 @@ final class FormerVoters {
     }
 
     /// No group counts on a retired node.
-    Groups.Whereabouts whereabouts(int group, Catalog catalog, boolean byDirectory) {
+    ///
+    /// Empty for a removed group. Its last placement stays in the catalog while all those nodes leave or lose their
+    /// disks, so an old copy that went by it would find nobody missing, and confirm itself.
+    Optional<Groups.Whereabouts> whereabouts(int group, Catalog catalog, boolean byDirectory) {
+        if (catalog.isRemoved(group)) {
+            return Optional.empty();
+        }
         Catalog.Group placed = catalog.group(group);
         List<Groups.Departure> dropped = byGroup.getOrDefault(group, new Swaps())
                 .departures()
                 .filter(departure -> !catalog.nodes().get(departure.node()).retired())
                 .toList();
-        return new Groups.Whereabouts(placed == null ? List.of() : placed.members(), dropped, byDirectory);
+        return Optional.of(new Groups.Whereabouts(placed == null ? List.of() : placed.members(), dropped, byDirectory));
     }
 }

@@ -87,8 +87,20 @@ class FormerVotersTest {
         assertThat(whereabouts()).isEqualTo(new Whereabouts(List.of(1, 2, 3, 4, 5), List.of(), true));
     }
 
+    @Test
+    void aRemovedGroupIsNowhereSoThatNoOldCopyConfirmsItself() {
+        Catalog.Group any = requireNonNull(catalog.group(Catalog.DIRECTORY));
+        int id = catalog.groups().size();
+        log(new Catalog.Group(id, "orders", any.birth(), any.members(), 1, any.cell()));
+        log(new Catalog.Dropped(id, 1));
+        assertThat(formerVoters.whereabouts(id, catalog, false)).isPresent();
+
+        log(new Catalog.Removed(id));
+        assertThat(formerVoters.whereabouts(id, catalog, false)).isEmpty();
+    }
+
     private Whereabouts whereabouts() {
-        return formerVoters.whereabouts(Catalog.DIRECTORY, catalog, true);
+        return formerVoters.whereabouts(Catalog.DIRECTORY, catalog, true).orElseThrow();
     }
 
     private void place(Integer... members) {
