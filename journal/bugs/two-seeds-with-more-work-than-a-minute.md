@@ -36,4 +36,4 @@ Seed 2000000000001, which is one of `SimulationTest`'s, failed at `889af357` and
 The check was wrong for such a seed, and is replaced. `CopyingTime` excuses the time that the bytes sent to members that are behind must take at the seed's limit, and three minutes at most. A node that sends nothing earns nothing, and open transactions and parts must still end within the minute. No seed plays differently.
 The two kinds above are not covered.
 
-**Forty seeds from 2,000,000,000,000 show that this family was fragile before.** At `873e1c66`, only that seed failed. At `3d387ffe` two others did. One waited in vain in the same way. **Seed 2000000000014 there ended in "a member counts although it has forgotten: node 3 in term 1 of drops-1#19, after 2", which nobody has explained.**
+**Forty seeds from 2,000,000,000,000 show that this family was fragile before.** At `873e1c66`, only that seed failed. At `3d387ffe` two others did. One waited in vain in the same way. The other, 2000000000014, was no matter of patience: [an old copy of a removed group confirmed itself](removed-group-confirms-itself.md).
