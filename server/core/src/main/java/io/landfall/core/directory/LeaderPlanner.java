@@ -51,6 +51,9 @@ final class LeaderPlanner {
     /// lost.
     private final Map<Integer, Long> highestHeld = new HashMap<>();
 
+    /// By group, the node that lost it only by being away. A later term of the directory evens the load out instead.
+    private final Map<Integer, Integer> absentHomes = new HashMap<>();
+
     /// @param leads by cell
     LeaderPlanner(
             BalancingSettings settings,
@@ -80,15 +83,14 @@ final class LeaderPlanner {
         return isNews || !leadOf(node.cell()).order().isEmpty();
     }
 
-    /// Whether the cell is gathered, and has too few nodes left for a convoy. Its leader cannot bear that for long.
-    boolean hasLostItsSpare(int cell, Catalog catalog) {
-        if (!leadOf(cell).isGathered()) {
-            return false;
-        }
+    /// The cell's nodes that neither the directory nor most of their peers miss.
+    List<Node> live(int cell, Catalog catalog, NodeLiveness liveness) {
         List<Node> nodes = catalog.nodes().stream()
                 .filter(node -> node.isActive() && node.cell() == cell)
                 .toList();
-        return nodes.stream().filter(node -> reports.isMissed(node, nodes)).count() > 1;
+        return nodes.stream()
+                .filter(node -> !liveness.isSilent(node) && !reports.isMissed(node, nodes))
+                .toList();
     }
 
     /// Whether a node that leads there is sick or short of time.
@@ -107,6 +109,7 @@ final class LeaderPlanner {
 
     private void plan(PlacementDraft draft, int cell, boolean weighs, boolean isOrdered, long nowNanos) {
         gatherings.in(cell).forEach(each -> order(draft, each, nowNanos));
+        giveBack(draft, cell);
         LeaderPlan plan = planOf(draft, cell, draft.groupReports::peakLoad);
         boolean isSmall = settings.loops() == 1 && draft.cells.byNumber().size() >= FEWEST_CELLS_FOR_ROLES;
         CellShape shape = shapes.computeIfAbsent(
@@ -205,9 +208,25 @@ final class LeaderPlanner {
                     .toList();
         }
         due.stream().flatMap(relief -> relief.moves().stream()).forEach(move -> {
+            int home = draft.group(move.group().id()).home();
+            if (!isLive(draft, draft.node(home))) {
+                absentHomes.putIfAbsent(move.group().id(), home);
+            }
             hysteresis.moved(move.group());
             make(draft, move);
         });
+    }
+
+    /// The cell was even before a node left, so its return undoes the sharing, and waits for no weighing.
+    private void giveBack(PlacementDraft draft, int cell) {
+        for (Group group : absentHomes.isEmpty() ? List.<Group>of() : draft.groupsOf(cell)) {
+            if (absentHomes.get(group.id()) instanceof Integer home && isFit(draft, draft.node(home))) {
+                absentHomes.remove(group.id());
+                if (group.members().contains(home)) {
+                    draft.set(group.homedAt(home));
+                }
+            }
+        }
     }
 
     private List<LeaderPlan.Relief> relief(LeaderPlan plan, Predicate<Entry> mayMove) {

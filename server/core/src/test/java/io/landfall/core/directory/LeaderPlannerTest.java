@@ -145,6 +145,24 @@ class LeaderPlannerTest {
     }
 
     @Test
+    void nodesThatReturnToABusyCellGetTheirOwnHomesBackAtOnce() {
+        Fleet fleet = fleet(5, 20);
+        offer(fleet, 30_000);
+        fleet.conditions.put(0, new Condition(false, false, 60));
+        fleet.runMinutes(2);
+        List<Group> before = fleet.catalog().groups();
+
+        fleet.leader = (group, live) -> live.contains(group.home()) ? group.home() : 0;
+        fleet.silent.addAll(List.of(3, 4));
+        fleet.runPeriods(6);
+        assertThat(ledBy(fleet, 3) + ledBy(fleet, 4)).isLessThan(0.2 * 30_000 * 19);
+
+        fleet.silent.clear();
+        fleet.runPeriods(1);
+        assertThat(fleet.catalog().groups()).isEqualTo(before);
+    }
+
+    @Test
     void aHundredSmallMachinesBeginGatheredAndAreSpreadOnlyByTheirLoad() {
         Fleet fleet = new Fleet(found(100, id -> node(id, "z" + id % 3, "m" + id), 200, 0));
         fleet.runPeriods(1);

@@ -5,7 +5,8 @@ import java.util.List;
 import java.util.Optional;
 
 /// Takes a group's leadership where its placement says: to its home, to the first sound node of its cell's order,
-/// or off a member that is leaving. It only waits until that node is ready, and never chooses by load.
+/// to the stand-in of a lost leader, or off a member that is leaving. It only waits until that node is ready, and
+/// never chooses by load.
 final class PlannedHandover {
     private static final int BEATS_BEFORE_GOING_HOME = 12;
     /// Each try holds new transactions back for a while, so tries that are put off come ever less often.
@@ -59,11 +60,12 @@ final class PlannedHandover {
     /// do not pass them back: the last leader may be stopping.
     private boolean mayTakeTheCell(int node) {
         int ticks = BEATS_BEFORE_GOING_HOME * TimeoutTicks.HEARTBEAT;
-        return worker.now() - electedAt < ticks
+        return isNewlyElected()
                 ? node != predecessor
                         && followers.isFit(node)
                         && !worker.health().shunned().contains(node)
-                : isReadyToLead(node, BEATS_BEFORE_GOING_HOME * worker.heartbeatNanos());
+                : isReadyToLead(node, BEATS_BEFORE_GOING_HOME * worker.heartbeatNanos())
+                        && !(isBusy() && worker.catchUpPass(node).wasAskedWithin((int) worker.unlessAtEase(ticks)));
     }
 
     /// Call at each heartbeat at which no member is being changed.
@@ -88,6 +90,8 @@ final class PlannedHandover {
                     .filter(placement.members()::contains)
                     .toList();
             successor = followers.fittest(staying, member::inSuccession).or(() -> anyIfMostAreSlow(staying));
+        } else if (isBusy() && hasJustReplacedALostLeader() && couldElectPromptly(members)) {
+            successor = standIn(members);
         }
         if (successor.isPresent() && (wasGathered || worker.takeHandover(isBusy()))) {
             noteTry();
@@ -99,19 +103,41 @@ final class PlannedHandover {
         }
     }
 
-    /// A node that has just come back is busy catching up, and its code is not yet compiled. So busy groups wait
-    /// until it has caught up in the others too, and then go home over half a minute, a few at first and then
-    /// ever more. So do the groups of a node that was shunned, which may be sound only while it has little to do.
+    private boolean hasJustReplacedALostLeader() {
+        return isNewlyElected()
+                && !hasTried
+                && !member.isHome()
+                && predecessor != Peer.NOBODY
+                && !worker.isInTouchWith(predecessor);
+    }
+
+    /// The voter that was to stand first, unless that is this one. The longest log wins an election, and one node may
+    /// have had the last packets of all the lost leader's groups.
+    private Optional<Integer> standIn(Configuration members) {
+        List<Integer> sound = members.voters().stream()
+                .filter(voter -> worker.isInTouchWith(voter)
+                        && !worker.health().shunned().contains(voter))
+                .toList();
+        return member.inSuccession(sound).stream()
+                .findFirst()
+                .filter(node -> node != worker.self() && followers.isFit(node));
+    }
+
+    private boolean isNewlyElected() {
+        return worker.now() - electedAt < BEATS_BEFORE_GOING_HOME * TimeoutTicks.HEARTBEAT;
+    }
+
+    /// The groups of a node that was shunned go home over half a minute, a few at first and then ever more, since it
+    /// may
+    /// be sound only while it has little to do.
     private boolean isReadyToLead(int node, long warmingUpNanos) {
-        CatchUpThrottle throttle = worker.catchUpThrottle();
         return followers.goodBeats(node) >= BEATS_BEFORE_GOING_HOME
                 && !followers.isStalled(node)
                 && !worker.health()
                         .wasShunnedWithin(
                                 node,
-                                throttle.unlessAtEase(warmingUpNanos),
-                                worker.loop().nanoTime())
-                && !(isBusy() && throttle.hasFedWithin(node, warmingUpNanos));
+                                worker.unlessAtEase(warmingUpNanos),
+                                worker.loop().nanoTime());
     }
 
     /// An election that needs a vote from a slow log stops the group for several of its syncs.
