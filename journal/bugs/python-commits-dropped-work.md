@@ -19,6 +19,9 @@ The last two rows use private names of CPython. If one goes, that case is missed
 
 **Cost.** Each task of a loop that has run a `transact` is made through a factory in Python. It was not timed.
 
-**What is left.** Work on another thread that has already failed or been collected. A pool's future does not record whether its error was taken, and the client does not know another thread's loop.
+**A second round.** A tester found two more. A coroutine in a reference cycle is freed by the collector, outside the run's context, and often by the client's own collection. So dropped work now also counts against the nearest `tx` that it leads to without passing a future. Marking every `tx` that it leads to was rejected, since one careless call would then fail its neighbours.
+A `gather` takes its tasks' errors, and keeps the first in a future of its own. The loop's exception handler hears when that future is freed, so the client wraps the handler. That also covers `run_in_executor`.
+
+**What is left.** Work on another thread that has already failed or been collected. A pool's future does not record whether its error was taken, and the client does not know another thread's loop. A `gather` that is still alive, or that returns its errors, reports nothing.
 
 **Test.** `test_unawaited_tasks.py`, with an expected failure for the pool.

@@ -136,6 +136,60 @@ class TasksTest(unittest.IsolatedAsyncioTestCase):
                 await self.landfall.transact("b", book)
         self.assertEqual(keys_submitted(self.node), [])
 
+    async def test_so_does_a_coroutine_that_only_the_collector_frees(self) -> None:
+        def begin(tx: AsyncTx) -> None:
+            cycle: list[object] = [take(tx)]
+            cycle.append(cycle)
+
+        with warnings.catch_warnings():
+            warnings.simplefilter("ignore")
+            await self.assert_fails_beside(begin)
+
+    async def test_but_that_fails_no_other_call(self) -> None:
+        gate = asyncio.Event()
+
+        async def wait_then_book(tx: AsyncTx) -> None:
+            await gate.wait()
+            tx.put("c", "order", 1)
+
+        async def careless(_: object) -> None: ...
+
+        call = asyncio.create_task(self.landfall.transact("b", wait_then_book))
+        await asyncio.sleep(0)
+        with self.assertWarnsRegex(RuntimeWarning, "never awaited"):
+            _ = careless((self.landfall, call, gate)).cr_code
+        gate.set()
+        await call
+        self.assertEqual(keys_submitted(self.node), ["order"])
+
+    async def test_so_does_an_error_that_a_gather_or_an_executor_passed_to_nobody(self) -> None:
+        loop = asyncio.get_running_loop()
+        reported: list[object] = []
+        loop.set_exception_handler(lambda _, context: reported.append(context["message"]))
+
+        def fail(tx: AsyncTx) -> None:
+            tx.put("c", "lane", int("two"))
+
+        async def fail_soon(tx: AsyncTx) -> None:
+            fail(tx)
+
+        async def in_a_gather(tx: AsyncTx) -> None:
+            asyncio.gather(fail_soon(tx))
+            await tx.read("c", "other")
+            tx.put("c", "order", 1)
+
+        async def in_an_executor(tx: AsyncTx) -> None:
+            with ThreadPoolExecutor(1) as pool:
+                loop.run_in_executor(pool, fail, tx)
+            await tx.read("c", "other")
+            tx.put("c", "order", 1)
+
+        for book in (in_a_gather, in_an_executor):
+            with self.subTest(book=book), self.assertRaisesRegex(RuntimeError, LEFT_BEHIND):
+                await self.landfall.transact("b", book)
+        self.assertEqual(keys_submitted(self.node), [])
+        self.assertEqual(len(reported), 2, "the application's own handler still hears of them")
+
     async def test_the_applications_own_task_factory_still_makes_each_task(self) -> None:
         factory = mock.Mock(side_effect=lambda loop, work, **options: asyncio.Task(work, loop=loop, **options))
         asyncio.get_running_loop().set_task_factory(factory)

@@ -1,14 +1,14 @@
 """Notices work with `tx` that a function began, and that ends unfinished with nobody to hear of it.
 
 Such work no longer refers to `tx`, so `_holders` cannot see it. It is a coroutine that was never awaited, a task that
-the garbage collector would end, or a task whose error nobody took. See journal/bugs/python-commits-dropped-work.md.
+the garbage collector would end, or work whose error nobody took. See journal/bugs/python-commits-dropped-work.md.
 """
 
 import asyncio
 import gc
 import types
 import warnings
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextvars import ContextVar
 from typing import Any
 
@@ -21,11 +21,10 @@ _SHARED = (type, types.ModuleType, types.CodeType, asyncio.AbstractEventLoop)
 class BegunWork:
     """What one run has begun. Tasks and timers copy it with their context, so it must not refer to `tx`."""
 
-    __slots__ = ("_tasks", "run", "was_dropped")
+    __slots__ = ("_tasks", "run")
 
     def __init__(self, run: Run) -> None:
         self.run: Run | None = run
-        self.was_dropped = False
         self._tasks: list[asyncio.Future[Any]] = []
 
     def keep(self, task: "asyncio.Future[Any]") -> None:
@@ -39,11 +38,11 @@ class BegunWork:
             self._tasks = [task for task in self._tasks if not task.done()]
         for task in ended:
             if getattr(task, "_log_traceback", False):  # It has an error that nobody has taken.
-                self.note_dropped([getattr(task, "_exception", None)])
+                self.note_dropped(getattr(task, "_exception", None))
 
-    def note_dropped(self, work: list[object]) -> None:
-        if self.run is not None and _reaches_tx(work, self.run):
-            self.was_dropped = True
+    def note_dropped(self, work: object) -> None:
+        if self.run is not None and self.run in _runs_reached(work, _SHARED):
+            self.run.dropped_work = True
 
     def end(self) -> None:
         self.run = None
@@ -70,6 +69,31 @@ class _KeepingFactory:
         return getattr(self._inner, name)
 
 
+class _NotingHandler:
+    """A loop tells its handler of a future that is freed with an error that nobody took, as that of a `gather`."""
+
+    def __init__(self, inner: Callable[[asyncio.AbstractEventLoop, dict[str, Any]], object] | None) -> None:
+        self._inner = inner
+
+    def __call__(self, loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+        # A `gather` that was cancelled is reported too, though its caller knows.
+        if "future" in context and isinstance(context.get("exception"), Exception):
+            _note_dropped(context["exception"])
+        if self._inner is None:
+            loop.default_exception_handler(context)
+        else:
+            self._inner(loop, context)
+
+
+def _note_dropped(work: object) -> None:
+    """The collector frees a cycle in any context, so the work also counts against the run whose `tx` is nearest.
+    That search stops at futures, through which the client leads to all its calls."""
+    if (begun := _current.get()) is not None:
+        begun.note_dropped(work)
+    if (nearest := next(_runs_reached(work, (*_SHARED, asyncio.Future)), None)) is not None:
+        nearest.dropped_work = True
+
+
 async def watched(begun: BegunWork, function: Awaitable[None]) -> None:
     _watch_tasks()
     outer = _current.get()
@@ -83,8 +107,12 @@ async def watched(begun: BegunWork, function: Awaitable[None]) -> None:
 def _watch_tasks() -> None:
     """Of the running loop, if there is one."""
     loop = asyncio._get_running_loop()
-    if loop is not None and not isinstance(factory := loop.get_task_factory(), _KeepingFactory):
+    if loop is None:
+        return
+    if not isinstance(factory := loop.get_task_factory(), _KeepingFactory):
         loop.set_task_factory(_KeepingFactory(factory))
+    if not isinstance(handler := loop.get_exception_handler(), _NotingHandler):
+        loop.set_exception_handler(_NotingHandler(handler))
 
 
 def _watch_coroutines() -> None:
@@ -92,27 +120,25 @@ def _watch_coroutines() -> None:
     warn = getattr(warnings, "_warn_unawaited_coroutine", None)
 
     def note_and_warn(coroutine: object) -> None:
-        if (begun := _current.get()) is not None:
-            begun.note_dropped([coroutine])
+        _note_dropped(coroutine)
         if warn is not None:
             warn(coroutine)
 
     setattr(warnings, "_warn_unawaited_coroutine", note_and_warn)  # noqa: B010
 
 
-def _reaches_tx(work: list[object], run: Run) -> bool:
+def _runs_reached(start: object, left_out: tuple[type, ...]) -> Iterator[Run]:
     """Nearest first. What the whole program shares is left out, since that leads to everything."""
-    seen = {id(each) for each in work}
+    work = [start]
+    seen = {id(start)}
     for each in work:
         if isinstance(each, BaseTx):
-            if each._run is run:
-                return True
+            yield each._run
         elif len(work) < _MOST_OBJECTS:
             for part in _parts_of(each):
-                if id(part) not in seen and gc.is_tracked(part) and not isinstance(part, _SHARED):
+                if id(part) not in seen and gc.is_tracked(part) and not isinstance(part, left_out):
                     seen.add(id(part))
                     work.append(part)
-    return False
 
 
 def _parts_of(holder: object) -> Iterable[object]:

@@ -64,7 +64,7 @@ class Holders(Generic[TxT]):
                 "The function's tx was used after it had returned, so nothing was submitted."
                 " Await every task, and join every thread."
             )
-        if self.begun.was_dropped:
+        if self.tx._run.dropped_work:
             raise RuntimeError(
                 "The function began work with its tx that never ran or that failed unseen, so nothing was submitted."
                 " Await every task and every coroutine."
