@@ -24,7 +24,7 @@ The same reading found that `import` asked about the blocks of a dropped collect
 | Leave a block out at its first denial | A given-up collection may hold a commit that its coordinator never heard of, behind confirmed writes |
 | Keep the records for longer | It changes what is stored, and any bound can be passed |
 
-**What it trusts.** That one ID at one revision has one content, as the rule for staged parts does. It fails only if a block was discarded, its ID was then sent with other writes and got the same revision, and the copy that held the block is the best there is. `import` has then said that this copy may lack confirmed writes.
+**What it trusts.** That one ID at one revision has one content, as the rule for staged parts does. It fails only if a block was discarded, its ID was then sent with other writes and got the same revision, and the copy that held the block is the best there is. `import` has then said that this copy may lack confirmed writes. That was [mended later](import-lands-a-discarded-block.md).
 
 **The tests were wrong too.** A follower holds the last block until an idle group gets its mark, so a kill just after a fused commit left a held block in all three exported nodes, in three tries of three. The tests passed only if the mark had come by then, or nothing had been fused yet.
 A node also applies a committed entry before it has written it. Tests that read a killed node's folder now wait for both, through `CaughtUp`.

@@ -33,6 +33,14 @@ final class DoubtOptions {
             description = "Goes on although the exports lack, or may lack, confirmed writes or outcomes.")
     boolean allowsMissing;
 
+    /// Takes every member's log for whole, though no note shows where it should end. Off, since old copies of three
+    /// disks look the same. See journal/bugs/import-passes-logs-without-notes.md.
+    @Option(
+            names = "--without-notes",
+            description = "Goes on with logs that were exported after a reboot, if every member's is there."
+                    + " You vouch that they are no old copies, and have lost nothing.")
+    boolean trustsUnnotedLogs;
+
     static final class Parser implements ITypeConverter<Verdict> {
         @Override
         public Verdict convert(String word) {
@@ -45,7 +53,7 @@ final class DoubtOptions {
     }
 
     boolean areGiven() {
-        return usual != Verdict.IN_DOUBT || !exceptions.isEmpty() || allowsMissing;
+        return usual != Verdict.IN_DOUBT || !exceptions.isEmpty() || allowsMissing || trustsUnnotedLogs;
     }
 
     Verdict choice(String id) {
@@ -59,6 +67,13 @@ final class DoubtOptions {
         if (!allowsMissing) {
             throw new IOException("nothing was loaded, because of what is or may be missing above."
                     + " Name every file of every node's export. If it is still missing, add --allow-missing");
+        }
+    }
+
+    void requireTrustIn(ExportSet exports) throws IOException {
+        if (exports.restOnUnnotedLogs() && !trustsUnnotedLogs && !allowsMissing) {
+            throw new IOException("nothing was loaded, because the logs have no notes. If these are the nodes' own"
+                    + " disks, and not old copies, and most of them have lost nothing, add --without-notes");
         }
     }
 

@@ -17,7 +17,8 @@ import java.util.function.Predicate;
 /// A copy that lags looks like one that had no more work, so the proof is Raft's: a log that a majority of its voters
 /// would elect has every committed entry. That holds only for logs that have all they acknowledged, and a log whose
 /// end has vanished looks whole unless its node's note is there. So the majority must have notes. Failing that it
-/// takes every voter's log, and then a write is missing only if a majority of the disks have each lost it.
+/// takes every voter's log, and then a write is missing only if a majority of the disks have each lost it. The
+/// operator must rule that out.
 final class ExportProof {
     private static final int DIRECTORY = 0;
     private static final BinaryOperator<UnderWay.Restore> LATER = BinaryOperator.maxBy(

@@ -81,7 +81,7 @@ final class ExportedConvoys {
     private void judge(ExportFile file, HeldWitnesses witnesses) {
         for (List<HeldBlock> run :
                 inDoubt(file).collect(Collectors.groupingBy(HeldBlock::group)).values()) {
-            List<Verdict> found = witnesses.of(run);
+            List<Verdict> found = witnesses.of(run, HeldVerdicts.rosterOf(run.getFirst(), file.underWay()));
             for (int at = 0; at < run.size(); at++) {
                 witnessed.put(new Place(run.get(at), file), found.get(at));
             }

@@ -104,13 +104,13 @@ final class ImportGaps implements ImportedGroups.Gaps {
         return choice == Verdict.LANDS;
     }
 
-    /// @param staged the IDs of the staged parts that are in doubt
-    void requireChoices(Set<String> staged) throws IOException {
-        inDoubt.addAll(staged);
+    void requireChoices(ExportSet exports) throws IOException {
+        inDoubt.addAll(exports.inDoubt());
         doubts.requireChoiceFor(inDoubt);
         if (lacksAnything) {
             doubts.requireAllowsMissing();
         }
+        doubts.requireTrustIn(exports);
     }
 
     private String names(List<Integer> collections) {

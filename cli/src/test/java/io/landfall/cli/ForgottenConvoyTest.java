@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.api.BackupCatalog;
 import io.landfall.core.ledger.BeginRecord;
+import io.landfall.core.ledger.OutcomeTerms;
 import io.landfall.core.model.BlockHeader;
 import io.landfall.core.model.CallOrigin;
 import io.landfall.core.model.ConvoyId;
@@ -53,6 +54,7 @@ class ForgottenConvoyTest {
     Path folder;
 
     private final List<Path> paths = new ArrayList<>();
+    private int termOfOutcomes = ROSTER.termOf(SHARD);
 
     @ParameterizedTest
     @EnumSource
@@ -69,6 +71,15 @@ class ForgottenConvoyTest {
         applied(SHARD, Copy.COMPLETE, "x b7, other b8, y b9");
 
         assertFates("lands out out");
+    }
+
+    @Test
+    void anOutcomeOfALaterTermMayBeOfOtherWrites() throws IOException {
+        holding(B, "x b7");
+        termOfOutcomes = ROSTER.termOf(SHARD) + 1;
+        applied(SHARD, Copy.COMPLETE, "x b7");
+
+        assertFates("doubt");
     }
 
     @Test
@@ -286,8 +297,8 @@ class ForgottenConvoyTest {
         paths.add(path);
     }
 
-    private static byte[] page(int group, String transactions) throws IOException {
-        return group == SHARD ? outcomes(transactions) : writers(group, transactions);
+    private byte[] page(int group, String transactions) throws IOException {
+        return group == SHARD ? OutcomeTerms.set(outcomes(transactions), termOfOutcomes) : writers(group, transactions);
     }
 
     /// The ID `?` stands for those that are pruned.

@@ -77,7 +77,7 @@ class RecordedClustersTest {
             load(
                     dir.resolve("new"),
                     Stream.concat(
-                            Stream.of("import"),
+                            Stream.of("import", "--without-notes"),
                             files.filter(Files::isRegularFile).sorted()),
                     RecordedClustersTest::assertOnlyWholeBlocks);
         }

@@ -30,7 +30,7 @@ class ShortLogExportTest {
             assertThat(client.transact("early", tx -> tx.put("a", "early", 1))).isInstanceOf(Outcome.Committed.class);
             CaughtUp.awaitInEveryFolder(old, client);
             old.killAll();
-            for (int node : ImportOutcomesTest.SURVIVORS) {
+            for (int node : old.members()) {
                 Command.run(
                                 Map.of(),
                                 "cp",
@@ -49,11 +49,26 @@ class ShortLogExportTest {
                 landfall("export", dir.resolve("copy-" + node), "--to", dir.resolve("export/" + node))
                         .succeeded();
             }
+            for (int node : old.members()) {
+                if (afterAReboot && !ImportOutcomesTest.SURVIVORS.contains(node)) {
+                    old.forgetPosition(node);
+                    landfall("export", dir.resolve("copy-" + node), "--to", dir.resolve("others/" + node))
+                            .succeeded();
+                }
+            }
         } finally {
             NodeLogs.collectAndDestroy(old);
         }
 
-        try (Stream<Path> files = Files.walk(dir.resolve("export"))) {
+        assertThat(refusalOf(dir.resolve("export"))).contains("copy of a may lack confirmed writes", "--allow-missing");
+        if (afterAReboot) {
+            Files.move(dir.resolve("others"), dir.resolve("export/others"));
+            assertThat(refusalOf(dir.resolve("export"))).contains("nothing was loaded", "--without-notes");
+        }
+    }
+
+    private static String refusalOf(Path exports) throws IOException {
+        try (Stream<Path> files = Files.walk(exports)) {
             Command.Result stopped = landfall(Stream.concat(
                             Stream.of(
                                     "import",
@@ -65,8 +80,8 @@ class ShortLogExportTest {
                     .toArray());
 
             assertThat(stopped.exit()).isEqualTo(1);
-            assertThat(stopped.err()).contains("copy of a may lack confirmed writes", "--allow-missing");
             assertThat(fresh.client().listCollections()).isEmpty();
+            return stopped.err();
         }
     }
 }

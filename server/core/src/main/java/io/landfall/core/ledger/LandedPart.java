@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.ObjIntConsumer;
 
 /// What a collection's writers and the ledger's outcomes both say, so that an export of either can be checked against
 /// the other.
@@ -30,7 +31,8 @@ public record LandedPart(TransactionId id, int collection, long revision) {
     }
 
     /// @param page of [OfflineShard#pages]
-    public static void readOutcomes(Decoder page, Consumer<List<LandedPart>> visitor) {
+    /// @param visitor is also given the term in which the outcome was recorded
+    public static void readOutcomes(Decoder page, ObjIntConsumer<List<LandedPart>> visitor) {
         while (page.hasMore()) {
             IdRow row = IdRow.of(page.bytes(), page.array());
             if (row.outcome != null && row.outcome.landed()) {
@@ -40,7 +42,7 @@ public record LandedPart(TransactionId id, int collection, long revision) {
                         parts.add(new LandedPart(IdKeys.id(row.key), part.collection(), revision));
                     }
                 }
-                visitor.accept(parts);
+                visitor.accept(parts, row.term);
             }
         }
     }

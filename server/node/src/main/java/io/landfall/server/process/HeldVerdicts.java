@@ -86,7 +86,7 @@ public final class HeldVerdicts {
     }
 
     /// Only the last convoy that a group has joined can have shares held there.
-    private static Roster rosterOf(HeldBlock held, List<UnderWay> facts) {
+    public static Roster rosterOf(HeldBlock held, List<UnderWay> facts) {
         return recordsOf(held.group(), facts).toList().getLast().roster();
     }
 

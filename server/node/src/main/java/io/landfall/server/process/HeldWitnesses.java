@@ -3,6 +3,7 @@ package io.landfall.server.process;
 import io.landfall.core.directory.Catalog;
 import io.landfall.core.ledger.LandedPart;
 import io.landfall.core.ledger.OfflineShard;
+import io.landfall.core.model.Roster;
 import io.landfall.core.model.TransactionId;
 import io.landfall.core.wire.Decoder;
 import io.landfall.server.process.StagedVerdicts.Verdict;
@@ -18,7 +19,8 @@ import java.util.Set;
 /// are for a shard's.
 ///
 /// A transaction of a discarded block may be sent again, and get the same revision. So a match says nothing of the
-/// block's number or of its other shares, and each copy's blocks are judged by themselves.
+/// block's number or of its other shares, and each copy's blocks are judged by themselves. It may even have
+/// other writes, but its shard has then taken a new term.
 ///
 /// Invariant: a block lands only if all that it and those before it say is confirmed. It is left out only if nothing
 /// that it or a later one says is.
@@ -32,8 +34,8 @@ public final class HeldWitnesses {
     private final int shards;
     private final Set<TransactionId> asked = new HashSet<>();
 
-    /// These two have only the IDs that were asked about.
-    private final Set<LandedPart> inOutcomes = new HashSet<>();
+    /// These two have only the IDs that were asked about. An outcome comes with its term.
+    private final Map<LandedPart, Integer> inOutcomes = new HashMap<>();
 
     private final Set<LandedPart> inWriters = new HashSet<>();
 
@@ -70,27 +72,33 @@ public final class HeldWitnesses {
 
     public void addPage(byte[] page, int group) {
         if (isShard(group)) {
-            LandedPart.readOutcomes(new Decoder(page), parts -> parts.forEach(part -> note(part, inOutcomes)));
+            LandedPart.readOutcomes(
+                    new Decoder(page),
+                    (parts, term) -> parts.stream().filter(this::isAsked).forEach(part -> inOutcomes.put(part, term)));
         } else {
             LandedPart.readWriters(
                     group,
                     new Decoder(page),
-                    part -> note(part, inWriters),
+                    this::noteWriter,
                     revision -> unlistedThrough.merge(group, revision, Math::max));
         }
     }
 
-    private void note(LandedPart part, Set<LandedPart> seen) {
-        if (asked.contains(part.id())) {
-            seen.add(part);
+    private void noteWriter(LandedPart part) {
+        if (isAsked(part)) {
+            inWriters.add(part);
         }
     }
 
+    private boolean isAsked(LandedPart part) {
+        return asked.contains(part.id());
+    }
+
     /// @param run one copy's blocks that are in doubt, in their order
-    public List<Verdict> of(List<HeldBlock> run) {
+    public List<Verdict> of(List<HeldBlock> run, Roster roster) {
         List<List<Testimony>> heard = run.stream()
                 .map(block -> claimsOf(block).stream()
-                        .map(claim -> isShard(block.group()) ? ofCollection(claim) : ofLedger(claim))
+                        .map(claim -> isShard(block.group()) ? ofCollection(claim) : ofLedger(claim, roster))
                         .toList())
                 .toList();
         int landing = 0;
@@ -108,15 +116,16 @@ public final class HeldWitnesses {
         return verdicts;
     }
 
-    private Testimony ofLedger(LandedPart claim) {
-        if (inOutcomes.contains(claim)) {
-            return Testimony.CONFIRMED;
-        }
+    private Testimony ofLedger(LandedPart claim, Roster roster) {
         int shard = Catalog.shardOf(claim.id().name(), shards);
+        if (inOutcomes.get(claim) instanceof Integer term) {
+            boolean mayHaveRunAgain = roster.groups().contains(shard) && term > roster.termOf(shard);
+            return mayHaveRunAgain ? Testimony.NONE : Testimony.CONFIRMED;
+        }
         boolean wouldKnow = complete.contains(shard)
                 && !open.contains(claim.id())
                 && !claim.mayHaveExpired(horizonsMillis.getOrDefault(shard, 0L))
-                && !inOutcomes.contains(new LandedPart(claim.id(), claim.collection(), 0));
+                && !inOutcomes.containsKey(new LandedPart(claim.id(), claim.collection(), 0));
         return wouldKnow ? Testimony.DENIED : Testimony.NONE;
     }
 
@@ -134,7 +143,7 @@ public final class HeldWitnesses {
         List<LandedPart> claims = new ArrayList<>();
         for (byte[] page : block.pages()) {
             if (isShard(block.group())) {
-                LandedPart.readOutcomes(new Decoder(page), parts -> {
+                LandedPart.readOutcomes(new Decoder(page), (parts, _) -> {
                     List<LandedPart> writes =
                             parts.stream().filter(part -> part.revision() > 0).toList();
                     claims.addAll(writes.isEmpty() ? parts : writes);
