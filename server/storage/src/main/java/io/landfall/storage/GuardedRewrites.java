@@ -41,7 +41,7 @@ final class GuardedRewrites {
     ///
     /// @param bytes about what it will write
     /// @param deadBytes about what it will give back
-    /// @param isUrgent whether room is short, so that little is written meanwhile
+    /// @param isUrgent whether room is short or somebody waits for it, so that it may take all that there is
     /// @throws CancellationException if the store is closing
     boolean tryRewrite(ColumnFamilyHandle family, long bytes, long deadBytes, boolean isUrgent) {
         long roomBytes = room.forGivingBack();

@@ -41,6 +41,9 @@ class NearlyFullStoreTest {
 
     private final AtomicLong leastFree = new AtomicLong(Long.MAX_VALUE);
     private final List<Long> freeAtTheGuardsLooks = new CopyOnWriteArrayList<>();
+    private final CompletableFuture<Void> purgeHasBegun = new CompletableFuture<>();
+    private final AtomicLong looksWithoutRoom = new AtomicLong();
+    private volatile CompletableFuture<Void> purgeMayLook = CompletableFuture.completedFuture(null);
     private volatile long diskBytes = 10_000 * MB;
 
     @BeforeEach
@@ -195,6 +198,47 @@ class NearlyFullStoreTest {
         assertThat(leastFree.get()).isPositive();
     }
 
+    /// A node is not short of room while it has an eighth more than its largest family.
+    @Test
+    void aPurgeNeedsOnlyTheRoomThatIsKeptForARewrite() {
+        store.keepFree(KEPT_BYTES, 1, false);
+        fill(1, 400);
+        store.purge().join();
+        while (usedBytes() > 45 * MB) {
+            Thread.onSpinWait();
+        }
+        leaveFree(KEPT_BYTES + 46 * MB);
+
+        store.purge().join();
+
+        assertThat(leastFree.get()).isPositive();
+    }
+
+    /// An open reader keeps the files of the first family on the disk, and the second needs their room.
+    @Test
+    void aPurgeWaitsForTheFilesThatItHasReplacedToGo() {
+        fill(1, 200);
+        fill(2, 200);
+        leaveFree(KEPT_BYTES + 23 * MB);
+        purgeMayLook = new CompletableFuture<>();
+        CompletableFuture<Void> purged = store.purge();
+        purgeHasBegun.join();
+
+        store.readNow(1, rows -> {
+            rows.scan(Table.KEYS, key(0), (_, _) -> {
+                purgeMayLook.complete(null);
+                while (looksWithoutRoom.get() < 10 && !purged.isDone()) {
+                    Thread.onSpinWait();
+                }
+                return false;
+            });
+            return true;
+        });
+
+        purged.join();
+        assertThat(leastFree.get()).isPositive();
+    }
+
     @Test
     void aSweepWaitsForRoom() {
         fill(1, 10);
@@ -215,6 +259,11 @@ class NearlyFullStoreTest {
         leastFree.accumulateAndGet(free, Math::min);
         if (Thread.currentThread().getName().equals("store-guard")) {
             freeAtTheGuardsLooks.add(free);
+        }
+        if (Thread.currentThread().getName().equals("store-purge")) {
+            purgeHasBegun.complete(null);
+            purgeMayLook.join();
+            looksWithoutRoom.addAndGet(free < 20 * MB ? 1 : 0);
         }
         return new DiskSize(diskBytes, free);
     }

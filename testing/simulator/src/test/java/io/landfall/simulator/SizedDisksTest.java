@@ -7,16 +7,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Status;
 import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import io.landfall.api.EraseResponse;
 import io.landfall.api.NodeStatus;
 import io.landfall.api.Outcome;
 import io.landfall.backup.Target;
 import io.landfall.core.wire.ClusterVersion;
 import io.landfall.replication.RaftSettings;
+import io.landfall.server.budget.Requester;
 import io.landfall.server.common.NodeSettings;
 import io.landfall.simulator.world.Machine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -118,8 +122,7 @@ class SizedDisksTest {
         nearlyFill(0, 1, 2, 3, 4);
         assertThat(scene.call("resolve { id: 'unsent' }").getOutcome().getOutcome())
                 .isEqualTo(Outcome.Kind.LOST);
-        scene.cluster.members().forEach(host -> host.machine.leaveFree(5 * MIB));
-        scene.pass(1.5);
+        refuseDeletes();
 
         assertThat(List.of(
                         scene.submit(part("a", "actions { delete { key: 'k' } }")),
@@ -151,6 +154,40 @@ class SizedDisksTest {
 
             assertThat(full.counter("a")).isZero();
         }
+    }
+
+    @Test
+    void keysThatWereDeletedAreErasedThoughDeletesAreRefused() {
+        form(5, "a");
+        scene.commit(part("a", put("k", 1, "")));
+        scene.commit(part("a", "actions { delete { key: 'k' } }"));
+        refuseDeletes();
+
+        EraseResponse end = eraseUntilStuck("");
+
+        assertThat(end.getCursor()).as(end.getWaiting()).isEmpty();
+        assertThat(scene.submit(part("a", "actions { delete { key: 'k' } }"))
+                        .getFailure()
+                        .getDiskFull())
+                .isTrue();
+    }
+
+    @Test
+    void anErasureWaitsForTheRoomToDeleteItsKeys() {
+        form(5, "a");
+        scene.commit(part("a", put("k", 1, "")));
+        refuseDeletes();
+
+        EraseResponse stuck = eraseUntilStuck("");
+
+        assertThat(stuck.getWaiting()).contains("for room", "too full");
+        assertThat(scene.keys("a")).containsExactly("k=1");
+        scene.cluster.members().forEach(host -> host.machine.leaveFree(9 * MIB));
+        scene.pass(1.5);
+        EraseResponse end = eraseUntilStuck(stuck.getCursor());
+        assertThat(end.getCursor()).as(end.getWaiting()).isEmpty();
+        assertThat(end.getDeleted()).isEqualTo(1);
+        assertThat(scene.keys("a")).isEmpty();
     }
 
     @Test
@@ -371,6 +408,28 @@ class SizedDisksTest {
         sizeDisks(60, nodes);
         IntStream.of(nodes).forEach(node -> scene.cluster.host(node).machine.leaveFree(9 * MIB));
         scene.pass(1.5);
+    }
+
+    private void refuseDeletes() {
+        nearlyFill(0, 1, 2, 3, 4);
+        scene.cluster.members().forEach(host -> host.machine.leaveFree(5 * MIB));
+        scene.pass(1.5);
+    }
+
+    /// A scene's own calls come from no client, as a node's do.
+    private EraseResponse eraseUntilStuck(String cursor) {
+        for (int steps = 0; ; steps++) {
+            Call step = Scene.parse("erase { collection: 'a' prefixes: 'k' cursor: '" + cursor + "' }", Call.class);
+            List<Answer> answers = new ArrayList<>();
+            scene.cluster.host(0).nodeService().runnerFor(new Requester(1)).call(List.of(step), answers::add);
+            await("it answers", () -> !answers.isEmpty(), 30);
+            Answer answer = answers.getFirst();
+            assertThat(answer.hasErase() && steps < 300).as("%s", answer).isTrue();
+            cursor = answer.getErase().getCursor();
+            if (cursor.isEmpty() || answer.getErase().getStuck()) {
+                return answer.getErase();
+            }
+        }
     }
 
     /// Returns the first refusal for a full disk, or else the last answer.

@@ -5,11 +5,13 @@ import static java.util.stream.Collectors.joining;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.Action;
+import io.landfall.core.model.Erasure;
 import io.landfall.core.model.FullDisks;
 import io.landfall.core.model.InternalKeys;
 import io.landfall.core.model.LapseNames;
 import io.landfall.core.model.Part;
 import io.landfall.core.model.Value;
+import io.landfall.core.wire.Bytes;
 import java.util.List;
 import java.util.Optional;
 
@@ -20,12 +22,15 @@ import java.util.Optional;
 public final class DiskAdmission {
     private DiskAdmission() {}
 
-    /// Drops, lapses and repairs always pass: each frees room, or finishes what was promised before.
+    /// Drops, lapses and repairs always pass, and so do those steps of an erasure that delete no key. Each frees room,
+    /// or finishes what was promised before.
     ///
     /// @param client whose submit it is
     public static Optional<ToGateway.Declined> refusalOf(ToLedger.Submit submit, int client, GroupContext shard) {
         FullDisks disks = shard.fullDisks();
-        if (disks.isEmpty() || isALapse(submit, client) || submit.header().id().repairedName() != null) {
+        if (disks.isEmpty()
+                || isANodesOwn(submit, client)
+                || submit.header().id().repairedName() != null) {
             return Optional.empty();
         }
         boolean anyAddsData = false;
@@ -56,9 +61,10 @@ public final class DiskAdmission {
         return refusal(context.fullDisks().refusingData(context.membersOf(context.group())), context);
     }
 
-    private static boolean isALapse(ToLedger.Submit submit, int client) {
+    private static boolean isANodesOwn(ToLedger.Submit submit, int client) {
+        Bytes name = submit.header().id().name();
         return client == MemoryAccount.NO_CLIENT
-                && LapseNames.homeOf(submit.header().id().name()).isPresent();
+                && (LapseNames.homeOf(name).isPresent() || name.startsWith(Bytes.of(Erasure.NAME_PREFIX)));
     }
 
     private static boolean addsData(Part.Touch touch) {
