@@ -112,7 +112,7 @@ class ConvoyFailoverTest {
         try (Run run = new Run(1)) {
             Host leader = run.gather();
             leader.machine.busyShare = 0.6;
-            leader.machine.starve(Duration.ofMillis(40));
+            leader.machine.overwork(Duration.ofMillis(40));
             run.trickleFor(10_000);
             assertThat(run.led()).containsOnlyKeys(leader.id());
             assertThat(run.count("shunnings")).isZero();

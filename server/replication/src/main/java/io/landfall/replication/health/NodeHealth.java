@@ -9,8 +9,8 @@ import org.slf4j.LoggerFactory;
 /// Decides whether this node is sick, and so shunned. It alone decides that, from what its peers say, so they
 /// never disagree.
 ///
-/// Invariant: neither load nor steal makes a node sick. Moving leaders for those would only pass them on, so they
-/// are the directory's business. See `journal/leader-plan.md`.
+/// Invariant: every symptom has a cause that a move of leaders cannot pass on, so one shunning does not bring on the
+/// next. How busy a node is, is the directory's business. See `journal/busy-is-not-sick.md`.
 ///
 /// A node that leads nothing may look sound for that very reason. So it rests after its symptom has gone, and for
 /// twice as long each time that the symptom soon returns.
@@ -34,13 +34,14 @@ final class NodeHealth {
     /// length.
     private static final int TICKS_BEFORE_DISPLACING = 30;
 
-    /// Of a node's loops: when its own work explains its delays, and when a peer has no room for more.
-    private static final double NEARLY_FULL = 0.6;
+    /// Five leaders go at the pace of the slowest, so from about here on four carry more.
+    private static final double LEAST_STOLEN = 0.15;
 
-    private static final double WITHOUT_ROOM = 0.45;
+    private static final double TIMES_THE_STEAL_OF_ANY_PEER = 2;
+    private static final int FEWEST_PEERS_TO_STAND_IN = 4;
 
-    /// A gathered cell's leader that is this busy is late for its own work, which is the directory's business.
-    private static final double FULL = 0.9;
+    /// A node whose loops are less busy than this leads little, or nothing is short of CPU.
+    private static final double STRAIN_OF_A_WORKING_PEER = 0.2;
 
     private final int self;
     private final Runnable begun;
@@ -58,15 +59,11 @@ final class NodeHealth {
 
     /// Call at each tick.
     ///
-    /// @param strain the share of their time for which this node's loops are busy
-    /// @param isGathered whether one node is meant to lead all of the cell
-    void review(long now, boolean isStalled, double strain, boolean isGathered, Map<Integer, PeerHealth> peers) {
+    /// @param stolen the share of the CPU time that this machine has lately wanted which its host gave to others
+    void review(long now, boolean isStalled, double stolen, Map<Integer, PeerHealth> peers) {
         Symptom symptom = isStalled ? Symptom.STALLED : accusation(peers);
-        if (shunned == null
-                && (symptom == Symptom.LATE || symptom == Symptom.SLOW_LOG)
-                && (isGathered ? strain >= FULL : strain >= NEARLY_FULL && othersLackRoom(peers))) {
-            // Its leaders would overload the next node, with cold caches, and so on round the cell.
-            symptom = null;
+        if (symptom == null && isAloneInLosingItsCpu(stolen, peers)) {
+            symptom = Symptom.STEAL;
         }
         isResting = symptom == null;
         sickTicks = isResting ? 0 : sickTicks + 1;
@@ -98,18 +95,19 @@ final class NodeHealth {
         return accusers > (peers.size() + 1) / 2 ? named : null;
     }
 
-    /// A node that is starved of CPU looks busy too. It is told from one that is overloaded by its peers, which
-    /// lead as much and have room. See `journal/one-node-behind.md`.
-    private static boolean othersLackRoom(Map<Integer, PeerHealth> peers) {
-        return peers.values().stream()
-                        .filter(peer -> peer.report().shunned() == null)
-                        .mapToInt(peer -> peer.load().strain() >= WITHOUT_ROOM ? 1 : -1)
-                        .sum()
-                > 0;
+    /// Steal stops a machine too briefly to make it late, and yet sets the wait of all that it leads. Such a node still
+    /// carries most of its share. So it steps back only while all its peers are at work, and at most one does.
+    private static boolean isAloneInLosingItsCpu(double stolen, Map<Integer, PeerHealth> peers) {
+        return stolen >= LEAST_STOLEN
+                && peers.size() >= FEWEST_PEERS_TO_STAND_IN
+                && peers.values().stream()
+                        .allMatch(peer -> peer.report().shunned() == null
+                                && peer.load().strain() >= STRAIN_OF_A_WORKING_PEER
+                                && TIMES_THE_STEAL_OF_ANY_PEER * peer.load().stolen() <= stolen);
     }
 
-    /// The shunned peers whose place this node may not take. An overload makes several nodes of a large cluster
-    /// look sick by turns, and moving their leaders adds to it.
+    /// The shunned peers whose place this node may not take. Several may look sick by turns, and each exchange
+    /// would move two nodes' leaders.
     private long holders(long now, Map<Integer, PeerHealth> peers) {
         boolean displaces = sickTicks >= (now < relapsesUntil ? REST_TICKS : TICKS_BEFORE_DISPLACING);
         return peers.values().stream()
@@ -126,7 +124,7 @@ final class NodeHealth {
                 .count();
     }
 
-    /// A peer of cluster version 14 that is shunned for its steal gives its place up to a sick node.
+    /// A peer that is shunned for its steal gives its place up to a sick node.
     private static boolean isSickOrResting(Probe.Report report) {
         return report.shunned() != null && report.shunned() != Symptom.STEAL;
     }

@@ -17,6 +17,10 @@ public final class RaftCounters {
         count(RaftEvent.SHUNNINGS);
     }
 
+    public void countMalformedMessage() {
+        count(RaftEvent.MALFORMED_MESSAGES);
+    }
+
     public Map<String, Long> byName() {
         Map<String, Long> named = new TreeMap<>();
         for (RaftEvent event : RaftEvent.values()) {

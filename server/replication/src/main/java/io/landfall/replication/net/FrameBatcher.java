@@ -36,7 +36,6 @@ final class FrameBatcher {
     private final ByteBuf frame = Unpooled.buffer();
 
     private int messages;
-    private boolean isUrgent;
 
     FrameBatcher(NettyLoop loop, Route route, TrafficCounters.Messages counts) {
         this.counts = counts;
@@ -55,7 +54,6 @@ final class FrameBatcher {
             }
             var _ = Frames.begin(frame);
             messages = 0;
-            isUrgent = false;
             loop.atTurnEnd(flush);
         }
         counts.add(channel);
@@ -64,8 +62,6 @@ final class FrameBatcher {
             LOG.error("Dropped a {} message for group {}: it is over {} bytes", channel, key, Frames.MAX_MESSAGE_BYTES);
         }
         messages += 1 + (channel == Network.Channel.RAFT_BATCH ? (frame.writerIndex() - start) / BYTES_PER_ROW : 0);
-        // A thin link has a longer gap than a busy one, and a probe that waited for it would find its peer late.
-        isUrgent |= channel == Network.Channel.PROBE;
         if (frame.writerIndex() >= Frames.FULL_BYTES) {
             flush();
         }
@@ -78,7 +74,7 @@ final class FrameBatcher {
             if (frame.clear().capacity() > KEPT_BYTES) {
                 frame.capacity(KEPT_BYTES);
             }
-            route.carry(new OutgoingFrame(full, messages, isUrgent));
+            route.carry(new OutgoingFrame(full, messages));
         }
     }
 }

@@ -54,7 +54,7 @@ final class SendQueue {
         boolean isFull = filledBytes.addAndGet(frame.bytes().readableBytes()) >= FULL_PACKET_BYTES;
         messages.addAndGet(frame.messages());
         frames.add(frame.bytes());
-        if (isFull || frame.isUrgent()) {
+        if (isFull) {
             runOnLoop(write);
         } else if (!isDue.get() && isDue.compareAndSet(false, true)) {
             runOnLoop(writeOrHold);

@@ -8,50 +8,74 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/// The node is the last of five.
+/// The node is the last of five, which are all busy.
 class NodeHealthTest {
+    private static final MachineLoad BUSY = new MachineLoad(0.8f, 0.02f);
+
     private final NodeHealth health = new NodeHealth(4, () -> {});
     private final Map<Integer, PeerHealth> peers = new HashMap<>();
     private final Map<Integer, Symptom> shunnedPeers = new HashMap<>();
-    private boolean isGathered;
+    private final Map<Integer, MachineLoad> loads = new HashMap<>();
     private long now;
 
     @Test
-    void oneThatIsLateInAnOverloadKeepsItsLeadersUntilTheOthersHaveRoom() {
-        pass(100, Symptom.LATE, 0.8, 0.8f);
-        assertThat(health.shunned()).isNull();
-        pass(1, Symptom.LATE, 0.8, 0.4f);
+    void oneThatIsLateIsSickWhateverTheLoad() {
+        pass(1, Symptom.LATE, 0);
         assertThat(health.shunned()).isEqualTo(Symptom.LATE);
     }
 
     @Test
-    void aGatheredLeaderThatIsLateIsSickUnlessItIsFull() {
-        isGathered = true;
-        pass(100, Symptom.LATE, 0.95, 0.1f);
+    void oneThatAloneLosesMuchOfItsCpuStepsBackUntilItHasRested() {
+        pass(100, null, 0.1);
         assertThat(health.shunned()).isNull();
-        pass(1, Symptom.LATE, 0.8, 0.1f);
-        assertThat(health.shunned()).isEqualTo(Symptom.LATE);
+        pass(1, null, 0.25);
+        assertThat(health.shunned()).isEqualTo(Symptom.STEAL);
+        pass(1000, null, 0.25);
+        pass(199, null, 0);
+        assertThat(health.shunned()).isEqualTo(Symptom.STEAL);
+        pass(1, null, 0);
+        assertThat(health.shunned()).isNull();
     }
 
     @Test
-    void aSickNodeTakesThePlaceOfAnEarlierBuildThatIsShunnedForStealWhateverTheLoad() {
+    void itGoesOnLeadingWhileAPeerLosesAsMuchOrLeadsNothing() {
+        for (MachineLoad load : List.of(new MachineLoad(0.8f, 0.2f), new MachineLoad(0.1f, 0), MachineLoad.UNKNOWN)) {
+            loads.put(2, load);
+            pass(100, null, 0.3);
+        }
+        loads.clear();
+        shunnedPeers.put(1, Symptom.STEAL);
+        pass(100, null, 0.9);
+        assertThat(health.shunned()).isNull();
+    }
+
+    @Test
+    void aSickNodeTakesThePlaceOfOneThatIsShunnedForSteal() {
         shunnedPeers.putAll(Map.of(0, Symptom.STEAL, 1, Symptom.STEAL));
-        pass(1, Symptom.LOSSY, 0.9, 0.9f);
+        pass(1, Symptom.LOSSY, 0);
         assertThat(health.shunned()).isEqualTo(Symptom.LOSSY);
-        pass(100, Symptom.LOSSY, 0.9, 0.9f);
+        pass(100, Symptom.LOSSY, 0);
         assertThat(health.shunned()).isEqualTo(Symptom.LOSSY);
+    }
+
+    @Test
+    void andThatOneGivesItUpAtOnce() {
+        pass(1, null, 0.25);
+        shunnedPeers.putAll(Map.of(0, Symptom.LOSSY, 1, Symptom.LATE));
+        pass(1, null, 0.25);
+        assertThat(health.shunned()).isNull();
     }
 
     /// Three of its peers make the accusation.
-    private void pass(int ticks, @Nullable Symptom accusation, double strain, float strainOfPeers) {
+    private void pass(int ticks, @Nullable Symptom accusation, double stolen) {
         for (long end = now + ticks; now < end; now++) {
             for (int node = 0; node < 4; node++) {
                 PeerHealth peer = peers.computeIfAbsent(node, _ -> new PeerHealth());
                 var report = new Probe.Report(true, shunnedPeers.get(node), false, DiskHealth.IDLE, List.of());
-                peer.heard(new Probe.Ping(new Probe.Stamp(1, now, 0), report, node < 3 ? accusation : null, 0));
-                peer.heard(new MachineLoad(strainOfPeers, 0));
+                peer.heard(new Probe.Ping(new Probe.Stamp(1, now), report, node < 3 ? accusation : null, 0));
+                peer.heard(loads.getOrDefault(node, BUSY));
             }
-            health.review(now, false, strain, isGathered, peers);
+            health.review(now, false, stolen, peers);
         }
     }
 }
