@@ -10,6 +10,6 @@
 
 **Not chosen.** A part of checks in each such collection would change outcomes and stored fingerprints, and stop the put while that collection is down. A lease on the catalog would stop bookings while the directory is down.
 
-**Left.** A read through a lagging node can still show an add to a collection that has just been dropped. A program that repeats the add then names the new collection, as it would had its read come just before the drop.
+**Left.** A read through a lagging node can still show an add to a collection that has just been dropped. A program that repeats the add then names the new collection, as it would had its read come just before the drop. That was [mended later](lagging-node-shows-a-dropped-add.md).
 
 **Test.** `DropTest.aNodeThatHasNotHeardOfADropBindsAnExpiryToTheNewCollection`, and `anExpiryMayAddToACollectionThatIsSilent…` for the two ways to confirm.
