@@ -43,7 +43,7 @@ A late transaction that used to end partial at once now stays pending for as lon
 **What is left.** In three cases nobody can tell the collection of the loss, and the rival counts as landed, which is safe for the serial order:
 
 - Before version 15, [its outcome has expired](#a-loss-that-has-expired). The retention counts from the time in its name, so an old name expires as soon as it is lost, and the collection, which asks twice a second, races the deletion of its row. Keeping every loss until all its collections have asked would cost each ordinary loss a round.
-- A collection remembers 4 MiB of pairs of a part and an undecided rival, which is 3,500 to 25,000. Making the next check wait for room would bring the rings back.
+- A collection remembers 4 MiB of pairs of a part and an undecided rival, which is 3,500 to 25,000. Making the next check wait for room would bring the rings back. Refusing it as busy would not, but thousands of stuck rivals would then keep sound transactions off those keys for as long as another collection is down.
 - The cluster is exported meanwhile. A contested part then lands only if its own outcome says so, since the copy may lag.
 
 **Tests.** `ContestTest` has the collection's side, `CoordinatorTest` the other, and `LostRivalTest` and `LateCommitTest` whole nodes. The checker and `ProtocolFuzzTest` no longer accept a lost rival as the reason for a partial.

@@ -11,3 +11,5 @@ A tester proposed that a restored cluster refuse an unknown UUIDv7 which is date
 
 What was done instead shrinks the window: [a backup saves through an outage](restore-hides-an-outage.md), and the restore names each shard whose record ends early. A lookup's 404 says that the cluster was restored.
 No rule in the new cluster can close it, since a name that landed unseen and one that was never sent leave the same backup.
+
+An option to refuse such names was weighed again. It would be off by default for the reasons above, and would still miss every name that is no UUIDv7. `LostHistoryTest` has the case as an expected failure.

@@ -55,3 +55,13 @@ Two errors also still told followers to go on from a bare revision.
 **What is left.** A copy of all of a cluster's folders has the same ID. If both go on, nothing in a cursor tells them apart. And a node of an earlier version still serves a bare revision.
 
 **Test.** `ChangeCursorsTest`, `StreamsTest.aRevisionWithoutItsCluster…`, `ConformanceTest.aFollowerResumes…`, and each client's test of a replaced cluster.
+
+## A second look at two copies
+
+| Option | Why not |
+| --- | --- |
+| A new ID at each `resume`, which a copy of all folders needs | So does a power cut, after which every follower would have to scan again. Consumers' stored places have the ID too |
+| A cursor names the last `resume`, and a node checks that its own history has it, up to that revision | Each collection would have to log where each `resume` fell, and keep that for as long as its changes |
+| A cursor has a hash of the ID of its change's transaction | It needs nothing stored, and is the design to try. But the three clients make cursors themselves, a scan's cursor needs the last writer, and a pruned change cannot be checked. It was not built |
+
+`LostHistoryTest` has the case as an expected failure.

@@ -13,6 +13,7 @@ A restore then counts it: each revision between the cut and the later backup bel
 | --- | --- |
 | Bring the older chain up to date | Its latest cut would move, and an operator who restores yesterday's folder would get today's data |
 | Name them by the later backup's keys | Those have only each key's last writer, so the count is needed anyway |
+| Keep the feed until a backup has copied it | A backup that was stopped for good would then fill the disks, and keep names for longer than the operator's retention allows. A longer `--feed` does the same within a bound |
 
 **Cost.** The older folder grows by the outcomes since its end. `undone.jsonl` can have lines with no `id`.
 

@@ -1,6 +1,7 @@
 package io.landfall.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Status;
 import io.landfall.backup.BackupFolder;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,6 +40,14 @@ class ExpiredBetweenBackupsTest {
     @ValueSource(booleans = {false, true})
     void itIsCountedIfNothingHadItsName(boolean leavesAGap) throws IOException {
         assertThat(undoneWithAFeedOf(20, leavesAGap)).containsExactly("lasting", BackupScene.UNNAMED + "money");
+    }
+
+    /// See "A restore can only count an undone commit whose name nothing had kept" among the known issues.
+    @Test
+    void knownIssueItIsThenNotNamed() throws IOException {
+        List<String> undone = undoneWithAFeedOf(20, false);
+
+        assertThatThrownBy(() -> assertThat(undone).contains(expired)).isInstanceOf(AssertionError.class);
     }
 
     private List<String> undoneWithAFeedOf(int seconds, boolean leavesAGap) throws IOException {
