@@ -8,7 +8,7 @@ public enum Pace {
     /// Neither does. A convoy's blocks are batches already, so a follower would only add to every wait.
     PROMPT,
 
-    /// Nor do its loops wait for a cycle: each has a thread of its own. A convoy's leader passes each transaction
+    /// Nor do its loops wait for a cycle, however light the load. A convoy's leader passes each transaction
     /// between its loops several times.
     FREE
 }

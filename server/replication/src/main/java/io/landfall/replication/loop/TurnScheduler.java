@@ -21,12 +21,13 @@ import org.jspecify.annotations.Nullable;
 ///
 /// The sockets' thread goes through a *cycle*. It reads the sockets, gives a turn to each loop that has work, writes
 /// once to each peer, and sleeps out the rest of the beat. If the turns would take too long for one thread, it wakes
-/// *workers*. Each thread takes whichever turn is left, so a worker that is slow to wake delays nothing. Once turns are
-/// long, the workers take them all, and cycles go on without those that are late.
+/// *workers*. Each thread takes whichever turn is left, so a worker that is slow to wake delays nothing, and cycles go
+/// on without the turns that are late.
 ///
-/// At the [Pace#FREE] pace, a loop that asks for a turn is offered at once to its own worker, and cycles only
-/// serve the sockets and the timers. Setting the pace starts a cycle, which wakes the workers for whatever was offered
-/// before.
+/// That saves CPU, but a message waits for a cycle and then for the other loops' turns. So at times the loops
+/// [run free][LoopLoad#runsFree]: one that asks for a turn is offered at once to its own worker, and cycles only serve
+/// the sockets and the timers. They may change between the two ways at any moment, because a cycle leaves no turn
+/// offered, and a worker may always take its own loop's. See `journal/free-loops.md`.
 ///
 /// Invariant: a loop that has asked for a turn is in exactly one of [#due], [#offered] and a thread's hands.
 final class TurnScheduler {
@@ -43,11 +44,13 @@ final class TurnScheduler {
 
     private final class Worker implements Runnable {
         private final int number;
+        private final long ownLoop;
         private final Thread thread;
         private volatile boolean isBusy;
 
         Worker(int number, ThreadFactory threads) {
             this.number = number;
+            ownLoop = 1L << (number % loops.size());
             thread = threads.newThread(this);
         }
 
@@ -61,14 +64,14 @@ final class TurnScheduler {
         }
 
         private long mayTake() {
-            return load.runsFree() ? 1L << (number % loops.size()) : ALL_LOOPS;
+            return load.runsFree() ? ownLoop | deserted.get() : ALL_LOOPS;
         }
 
         @Override
         public void run() {
             while (!sockets.isShuttingDown()) {
                 isBusy = true;
-                takeTurns(number * loops.size() / threadsAtWork, this::mayTake);
+                takeTurns(number * loops.size() / threadsAtWork, this::mayTake, ownLoop);
                 isBusy = false;
                 if ((offered.get() & mayTake()) == 0 && !sockets.isShuttingDown()) {
                     LockSupport.park();
@@ -89,6 +92,9 @@ final class TurnScheduler {
     private final AtomicLong due = new AtomicLong();
     private final AtomicLong offered = new AtomicLong();
     private final AtomicLong awaited = new AtomicLong();
+
+    /// The loops whose own workers are in another's turn, which may be a long one.
+    private final AtomicLong deserted = new AtomicLong();
 
     private volatile boolean isNetworkDue;
 
@@ -188,11 +194,12 @@ final class TurnScheduler {
             loop.wakeIfATimerIsDue(now);
         }
         long beat = beatNanos - (long) ((1 - load.beatShare()) * SHORTENING_NANOS);
-        long beatEndNanos = restedNanos + beat - LEAST_SLEEP_NANOS;
+        boolean isFree = load.runsFree();
+        // What a free loop sends waits for the next cycle, so its message meets this thread's beat twice.
+        long beatEndNanos = restedNanos + (isFree ? beat / 2 : beat) - LEAST_SLEEP_NANOS;
         long turns = due.getAndSet(0);
-        if (load.runsFree()) {
+        if (isFree) {
             offerToOwnWorkers(turns);
-            wakeOnlyOwnWorkers(offered.get());
         } else if (turns != 0) {
             runTurns(turns, load.threadsForCycle(beat, now), beatEndNanos);
         }
@@ -206,19 +213,10 @@ final class TurnScheduler {
     }
 
     private void runTurns(long turns, int threads, long beatEndNanos) {
-        boolean takesPart = workers.isEmpty() || !load.wouldHoldUpSockets();
-        boolean hasAWorkerEach = !takesPart && load.hasHeavyLoop();
-        threadsAtWork = hasAWorkerEach ? loops.size() : Math.min(threads, loops.size());
+        threadsAtWork = Math.min(threads, loops.size());
         awaited.set(turns);
-        long waiting = offered.addAndGet(turns);
-        if (hasAWorkerEach) {
-            wakeOwnWorkers(waiting);
-        } else {
-            wakeIdleWorkers(Math.min(threads, Long.bitCount(waiting)) - (takesPart ? 1 : 0));
-        }
-        if (takesPart) {
-            takeTurns(0, () -> ALL_LOOPS);
-        }
+        wakeIdleWorkers(Math.min(threads, Long.bitCount(offered.addAndGet(turns))) - 1);
+        takeTurns(0, () -> ALL_LOOPS, 0);
         if (awaited.get() != 0) {
             awaitTurns(beatEndNanos);
         }
@@ -230,40 +228,34 @@ final class TurnScheduler {
         }
     }
 
-    /// A loop's own worker is the one that looks at it first. If that has taken another's turn, any will do.
-    private void wakeOwnWorkers(long turns) {
-        for (long left = turns; left != 0; left &= left - 1) {
-            if (!workerOfLowest(left).wakeIfIdle()) {
-                wakeIdleWorkers(workers.size());
-                return;
-            }
-        }
-    }
-
     private void offerToOwnWorkers(long turns) {
         offered.addAndGet(turns);
-        wakeOnlyOwnWorkers(turns);
-    }
-
-    private void wakeOnlyOwnWorkers(long turns) {
         for (long left = turns; left != 0; left &= left - 1) {
-            var _ = workerOfLowest(left).wakeIfIdle();
+            var _ = workers.get(Math.floorMod(Long.numberOfTrailingZeros(left) - 1, workers.size()))
+                    .wakeIfIdle();
         }
-    }
-
-    private Worker workerOfLowest(long turns) {
-        return workers.get(Math.floorMod(Long.numberOfTrailingZeros(turns) - 1, workers.size()));
+        wakeIdleWorkers(Long.bitCount(turns & deserted.get()));
     }
 
     /// Each thread looks from its own place on, so that a loop tends to stay with the cache that has its data.
-    private void takeTurns(int firstIndex, LongSupplier mayTake) {
+    private void takeTurns(int firstIndex, LongSupplier mayTake, long ownLoop) {
         for (long left; (left = offered.get() & mayTake.getAsLong()) != 0; ) {
             int index = (firstIndex + Long.numberOfTrailingZeros(Long.rotateRight(left, firstIndex))) % Long.SIZE;
             long loop = 1L << index;
             if ((offered.getAndAccumulate(~loop, (all, kept) -> all & kept) & loop) != 0) {
-                loops.get(index).turn();
+                turn(index, ownLoop & ~loop);
                 turnEnded(index);
             }
+        }
+    }
+
+    private void turn(int index, long desertedLoop) {
+        if (desertedLoop == 0) {
+            loops.get(index).turn();
+        } else {
+            deserted.addAndGet(desertedLoop);
+            loops.get(index).turn();
+            deserted.addAndGet(-desertedLoop);
         }
     }
 
@@ -294,8 +286,6 @@ final class TurnScheduler {
         }
         sleeper = null;
         awaited.set(0);
-        // These wait behind a long turn, and no further cycle may come.
-        wakeIdleWorkers(Long.bitCount(offered.get()));
     }
 
     /// It is deaf to its sockets meanwhile, so that the next cycle has many messages.
