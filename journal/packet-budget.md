@@ -69,3 +69,33 @@ The median did not move (4.8, 4.4, 4.1 against 4.5, 4.7, 3.9), and p99 was 48, 5
 | The usual beat, and 640 writes | 76 | 222 | 10.2 |
 
 Such a machine runs out of CPU first, so `host up` keeps its beat.
+
+## Small machines
+
+**The problem.** Twenty-five machines of 2 cores [carried 30,000 a second only with a budget of 2,000](where-the-time-goes.md#pushing-to-the-limit), which cost a light load 50 ms. On faster hosts, [one run at each rate](experiments/speed/switching-waits.patch) switched budgets every 2 s.
+Each figure is the median of four to six spells at 30,000, and of one to three at 6,000. Steal was under 0.1 cores.
+
+| Budget | 30,000: p50, p99 | Busy cores | Shortage | 6,000: p50, p99 | Busy cores |
+| --- | --- | --- | --- | --- | --- |
+| 6,000 | 60, 309 | 1.35 | 0.46 | 39, 147 | 1.42 |
+| 4,000 | **54, 134** | 1.21 | 0.28 | **48, 73** | 1.17 |
+| 2,800 | 68, 126 | 1.13 | 0.20 | 68, 155 | 1.08 |
+| 2,000 | 87, 145 | 1.06 | 0.09 | 90, 194 | 0.99 |
+| 2,800, and 3,000 for a client | 72, 133 | 1.11 | | 74, 147 | 1.07 |
+| That, with gaps that end on multiples of 2 ms | 74, 155 | 1.06 | | 72, 100 | 0.97 |
+| That, with a beat of 2 ms | 93, 168 | 0.97 | | 86, 274 | 0.94 |
+
+**The rate of bookings hardly changes the load, and the packets do.** So the best budget was the same at both rates, and twice that of the slower hosts. It depends on the machine.
+
+| What the budget might follow | Verdict |
+| --- | --- |
+| The rate of messages | It says nothing of the machine's speed. An overload also lowers it, which would raise the budget and feed the overload |
+| Nothing: a fixed 1,400 for each core | It would wait 15 ms longer on these hosts, and perhaps not carry the load on the slow ones |
+| **The shortage of cores,** which the beat already follows | Fewer packets lower it, so it settles. It also sees the compilers and the store |
+
+Gaps grow in step with the shortage, until the budget is 1,000 writes for each core. For two cores that is 6,000 / (1 + 2 × shortage), which by the table settles at about 4,000 here. Stolen time counts as used, so the slow hosts' figures give about 2,200. Eight cores go only from 9,000 to 8,000.
+
+Two smaller changes came with it:
+
+- **A Raft batch counts as one message.** Counted by its bytes, a link within a cell got five times the writes of another. A round then took 6 ms, while a PEND and its answer took 21, since a booking waits for the slowest of its parts. By arithmetic the best ratio is a little over two, which is what plain counts give, and the gaps then cost a sixth less.
+- **Long gaps end on a coarser grid,** of an eighth to a quarter of the gap. Several links then share one waking of the node and of the tunnel. By the table, that saves 0.05 to 0.1 of a core.

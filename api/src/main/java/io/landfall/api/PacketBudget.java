@@ -14,11 +14,13 @@ import java.util.concurrent.atomic.LongAdder;
  * by one over the square root of a connection's messages, which gives the least total wait for so many writes. They are
  * zero while the process stays under its budget, and never longer than the connection's share of the budget calls for.
  * So a crowd of thin connections, which no gap can batch, exceeds the budget and does not stop the busy ones.
+ *
+ * <p>Packets can take most of a small machine's cores. So the budget may shrink as those run short.
  */
 public final class PacketBudget {
     public static final long LONGEST_GAP_NANOS = 20_000_000;
 
-    /** A small machine runs out of CPU first, and its longer turns then batch at less cost than gaps would. */
+    /** Even the smallest machine has this many while it has time to spare. */
     public static final int BASE_WRITES_PER_SECOND = 5_000;
 
     /** A timer is too coarse for a shorter wait. */
@@ -34,21 +36,26 @@ public final class PacketBudget {
 
     private static final int WRITES_PER_CORE = 500;
 
+    /** With the packets that come back, these take a sixth to a third of a core where the network is tunnelled. */
+    private static final int LEAST_WRITES_PER_CORE = 1_000;
+
     /** A packet that stays on its machine passes no device, queue or tunnel. */
     private static final int LOOPBACK_FACTOR = 8;
 
-    private final int writesPerSecond;
+    private final int mostWritesPerSecond;
     private final LongAdder writes = new LongAdder();
     private final LongAdder gapsNanos = new LongAdder();
     private final DoubleAdder weightSeconds = new DoubleAdder();
     private final AtomicLong periodStartNanos;
     private volatile long writesBeforePeriod;
     private volatile double totalWeight;
+    private volatile double writesPerSecond;
 
     /** From 0, with no gaps, to 1, at which connections that always have something to send just use the budget. */
     private volatile double tightness;
 
     public PacketBudget(int writesPerSecond, long nowNanos) {
+        mostWritesPerSecond = writesPerSecond;
         this.writesPerSecond = writesPerSecond;
         periodStartNanos = new AtomicLong(nowNanos);
     }
@@ -66,6 +73,16 @@ public final class PacketBudget {
         return InetAddresses.isInetAddress(host)
                 ? !host.contains("%") && InetAddresses.forString(host).isLoopbackAddress()
                 : host.equals("localhost");
+    }
+
+    /**
+     * Lengthens the gaps in step with the shortage, until the budget is what that many cores can afford when busy.
+     *
+     * @param shortage from 0, with cores to spare, to 1
+     */
+    public void setCoreShortage(double shortage, int cores) {
+        double mostStretch = Math.max(1, (double) mostWritesPerSecond / cores / LEAST_WRITES_PER_CORE);
+        writesPerSecond = mostWritesPerSecond / (1 + shortage * (mostStretch - 1));
     }
 
     /** For a new connection. It need not be given back. */

@@ -38,6 +38,24 @@ class PacketBudgetTest {
     }
 
     @Test
+    void aSmallMachineWritesLessWhileItIsShortOfCores() {
+        add(30, 2_000);
+        for (double[] shortageAndWrites : new double[][] {{1, 2_000}, {1 / 3.0, 4_000}, {0, BUDGET}}) {
+            budget.setCoreShortage(shortageAndWrites[0], 2);
+            writesPerSecond(0.5);
+            assertThat(writesPerSecond(0.5)).isCloseTo(shortageAndWrites[1], withinPercentage(10));
+        }
+    }
+
+    @Test
+    void aLargeMachineKeepsItsBudgetHoweverShortOfCoresItIs() {
+        add(30, 2_000);
+        budget.setCoreShortage(1, 16);
+        writesPerSecond(0.5);
+        assertThat(writesPerSecond(0.5)).isCloseTo(BUDGET, withinPercentage(10));
+    }
+
+    @Test
     void aConnectionWithSixteenTimesTheMessagesHasAQuarterOfTheGap() {
         add(10, 32_000);
         add(10, 2_000);

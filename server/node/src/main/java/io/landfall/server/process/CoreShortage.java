@@ -5,9 +5,10 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.DoubleConsumer;
+import java.util.function.DoubleSupplier;
 
 /// Says how short of cores the machine or the container is, from 0 to 1. A beat only saves CPU, so the loops take that
-/// share of it. See `journal/beat-when-busy.md`.
+/// share of it. See `journal/beat-when-busy.md`. Packets are thinned out by it too.
 final class CoreShortage {
     private static final Duration PERIOD = Duration.ofMillis(250);
 
@@ -21,10 +22,14 @@ final class CoreShortage {
 
     private CoreShortage() {}
 
-    static void watch(DoubleConsumer listener) {
+    /// @param stolenShare of the CPU time that the machine has lately wanted
+    /// @param forBeat is told the shortage of all the cores. Sleeping does not win stolen time back
+    /// @param forPackets is told that of the time which the host has left
+    static void watch(DoubleSupplier stolenShare, DoubleConsumer forBeat, DoubleConsumer forPackets) {
         Thread.ofPlatform().daemon().name("core-watch").start(() -> {
             OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
             double shortage = 1;
+            double withSteal = 1;
             while (true) {
                 long startNanos = System.nanoTime();
                 long usedNanos = system.getProcessCpuTime();
@@ -33,8 +38,11 @@ final class CoreShortage {
                 double own = (double) (system.getProcessCpuTime() - usedNanos)
                         / (System.nanoTime() - startNanos)
                         / system.getAvailableProcessors();
-                shortage = next(shortage, own < IDLE_LOAD ? own : Math.max(own, system.getCpuLoad()));
-                listener.accept(shortage);
+                double load = own < IDLE_LOAD ? own : Math.max(own, system.getCpuLoad());
+                shortage = next(shortage, load);
+                withSteal = next(withSteal, load / (1 - stolenShare.getAsDouble()));
+                forBeat.accept(shortage);
+                forPackets.accept(withSteal);
             }
         });
     }

@@ -111,7 +111,7 @@ final class SettingsOptions {
             names = "--packet-budget",
             paramLabel = "N",
             description = "Beyond this many socket writes a second, messages wait to share one"
-                    + " (5,000, and 500 for each core; eight times that on loopback).")
+                    + " (5,000, and 500 for each core; less while cores are short; eight times that on loopback).")
     @Nullable
     Integer packetBudget;
 

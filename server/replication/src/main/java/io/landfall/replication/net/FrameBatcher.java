@@ -11,9 +11,6 @@ import org.slf4j.LoggerFactory;
 final class FrameBatcher {
     private static final Logger LOG = LoggerFactory.getLogger(FrameBatcher.class);
 
-    /// About what an entry and its acknowledgement take of Raft's batches, for each of the two.
-    private static final int BYTES_PER_ROW = 128;
-
     private static final int KEPT_BYTES = 32 << 10;
 
     interface Route {
@@ -57,11 +54,10 @@ final class FrameBatcher {
             loop.atTurnEnd(flush);
         }
         counts.add(channel);
-        int start = frame.writerIndex();
         if (!Frames.add(frame, channel, key, writer)) {
             LOG.error("Dropped a {} message for group {}: it is over {} bytes", channel, key, Frames.MAX_MESSAGE_BYTES);
         }
-        messages += 1 + (channel == Network.Channel.RAFT_BATCH ? (frame.writerIndex() - start) / BYTES_PER_ROW : 0);
+        messages++;
         if (frame.writerIndex() >= Frames.FULL_BYTES) {
             flush();
         }

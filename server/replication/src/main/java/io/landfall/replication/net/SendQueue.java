@@ -15,8 +15,12 @@ final class SendQueue {
     /// This much fills the largest packet, so waiting for more would save none.
     static final int FULL_PACKET_BYTES = 64 << 10;
 
-    /// Gaps end on multiples of this, so that one waking of the loop serves several links.
+    /// Gaps end on multiples of this, so that one waking of the loop, and of whatever carries its packets, serves
+    /// several links.
     private static final long GRID_NANOS = 200_000;
+
+    /// A long gap's grid is doubled for as long as that leaves it this many steps.
+    private static final int STEPS_IN_A_GAP = 4;
 
     private final NettyLoop loop;
     private final LinkPace pace;
@@ -74,7 +78,8 @@ final class SendQueue {
     void wrote() {
         long now = loop.nanoTime();
         long gap = pace.wrote(messages.getAndSet(0), now);
-        gapEndNanos = gap == 0 ? now : Math.floorDiv(now + gap + GRID_NANOS / 2, GRID_NANOS) * GRID_NANOS;
+        long step = GRID_NANOS * Long.highestOneBit(Math.max(1, gap / STEPS_IN_A_GAP / GRID_NANOS));
+        gapEndNanos = gap == 0 ? now : Math.floorDiv(now + gap + step / 2, step) * step;
     }
 
     void clear() {
