@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
@@ -161,11 +162,14 @@ final class WriteBuffers implements AutoCloseable {
     }
 
     /// As [Database#glimpse], on the same condition.
-    Glimpse glimpse(KeyPrefix prefix, byte[] key) {
+    Glimpse glimpse(KeyPrefix prefix, byte[] key, BooleanSupplier maySearch) {
         database.requireOpen();
         WriteBuffer buffer = byGroup.get(prefix.group());
         Glimpse found = buffer == null ? null : buffer.glimpse(key);
-        return found == null ? database.glimpse(prefix, key) : found;
+        if (found != null) {
+            return found;
+        }
+        return maySearch.getAsBoolean() ? database.glimpse(prefix, key) : Glimpse.UNKNOWN;
     }
 
     /// Drops what is buffered, as a crash would. Call it once the database is closed, so that nobody reads on without

@@ -340,6 +340,25 @@ class RocksStoreTest {
 
     @Test
     @Timeout(60)
+    void aCallerThatNeverSearchesIsNeverMisledAndStillGetsAFilter() throws InterruptedException {
+        putKeys(1, 0, 100);
+        store.flush().join();
+        assertThat(store.glimpse(1, scattered(0), () -> false)).isEqualTo(Store.Glimpse.UNKNOWN);
+        assertThat(store.glimpse(1, bytes("never"), () -> false)).isEqualTo(Store.Glimpse.UNKNOWN);
+
+        store.lookUp(IntStream.range(0, NegativeLookupCache.WORTH_A_FILTER)
+                        .mapToObj(i -> lookup(1, "new " + i))
+                        .toList())
+                .join();
+        while (!store.rulesOut(1, bytes("never"))) {
+            Thread.sleep(1);
+        }
+        assertThat(store.glimpse(1, bytes("never"), () -> false)).isEqualTo(Store.Glimpse.ABSENT);
+        assertThat(store.glimpse(1, scattered(0), () -> false)).isEqualTo(Store.Glimpse.UNKNOWN);
+    }
+
+    @Test
+    @Timeout(60)
     void aGroupThatMaySoonBeLedGetsItsFilterFromWritesAlone() throws InterruptedException {
         putKeys(1, 0, 5_000);
         putKeys(2, 0, 5_000);

@@ -7,11 +7,15 @@ import io.landfall.server.metrics.LoopMetrics;
 import io.landfall.storage.Store;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /// Finds keys for one loop's leaders. Memory answers most at once, which is cheaper than asking another thread. The
 /// rest are fetched together after the turn, off the loop.
+///
+/// A search of the store's tables costs a third of all else that a booking asks of the loops. A turn does a few itself.
+/// A full loop has long turns, and so leaves most of its searches to other cores. See `journal/full-loops.md`.
 ///
 /// A batch is read one key after another, so the usual ones are kept short, and the disk serves them side by side.
 ///
@@ -21,14 +25,17 @@ final class KeyLookups {
     private static final int MANY_IN_A_ROW = 256;
     private static final int ROW_BYTES_LIKE_A_KEY = 8 << 10;
     private static final int USUAL_BATCH_KEYS = 8;
+    private static final int SEARCHES_IN_A_TURN = 2;
 
     private final Loop loop;
     private final Store store;
     private final LoopMetrics metrics;
+    private final BooleanSupplier takeSearch = this::takeSearch;
     private @Nullable Batch usual;
     private @Nullable Batch bulk;
     private int lastGroup;
     private int inARow;
+    private int searches;
 
     KeyLookups(Loop loop, Store store, LoopMetrics metrics) {
         this.metrics = metrics;
@@ -47,7 +54,7 @@ final class KeyLookups {
             bulk.add(new Store.Lookup(group, key.array(), mostBytes), found);
             return;
         }
-        Store.Glimpse glimpse = store.glimpse(group, key.array());
+        Store.Glimpse glimpse = store.glimpse(group, key.array(), takeSearch);
         if (glimpse.known()) {
             byte[] row = glimpse.row();
             if (row != null && row.length > ROW_BYTES_LIKE_A_KEY) {
@@ -59,6 +66,13 @@ final class KeyLookups {
             usual = usual == null || usual.keys.size() == USUAL_BATCH_KEYS ? new Batch() : usual;
             usual.add(new Store.Lookup(group, key.array(), mostBytes), found);
         }
+    }
+
+    private boolean takeSearch() {
+        if (searches == 0) {
+            loop.afterTurn(() -> searches = 0);
+        }
+        return searches++ < SEARCHES_IN_A_TURN;
     }
 
     private final class Batch {
