@@ -7,3 +7,7 @@ On one machine packets are free, the five nodes share one disk, and no link has 
 **The questions,** for five machines of 8 cores and three generators.
 At 30,000 bookings a second in two rounds, which code takes the loops' time, and which deliberate waits (the beat, the packet budget, the number of loops) make a typical booking take three times its limit?
 When a zone of two is cut off and returns, what holds the rate down?
+
+**A question that those runs raised.** Each had ten slow seconds, from 60 s after its nodes' start, whatever the rate. Is that the product or the machine?
+
+**The question for 25 machines of 2 cores.** Which packet budget carries 30,000 a second there, and which is best at a fifth of that? One machine cannot tell, since its packets cost almost nothing.
