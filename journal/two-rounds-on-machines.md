@@ -11,3 +11,9 @@ When a zone of two is cut off and returns, what holds the rate down?
 **A question that those runs raised.** Each had ten slow seconds, from 60 s after its nodes' start, whatever the rate. Is that the product or the machine?
 
 **The question for 25 machines of 2 cores.** Which packet budget carries 30,000 a second there, and which is best at a fifth of that? One machine cannot tell, since its packets cost almost nothing.
+
+## The second sitting
+
+**The questions,** for the same two shapes, after the first changes to catching up, the loops, the packet budget and shunning.
+When three machines are left, do pinned loops keep the other threads from idle cores? What does a machine that loses two cores cost?
+Do 25 small machines now carry the peak from their ramp on, and are collections of an untouched heap what deposes their leaders?
