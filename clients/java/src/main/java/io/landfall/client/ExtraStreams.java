@@ -26,7 +26,7 @@ final class ExtraStreams {
     private volatile int inUse;
     private long callsBefore;
     private long reviewedNanos = System.nanoTime();
-    private double rate;
+    private volatile double rate;
 
     /**
      * @param most how many it may open
@@ -61,6 +61,10 @@ final class ExtraStreams {
                     .toList();
         }
         inUse = wanted;
+    }
+
+    double rate() {
+        return rate;
     }
 
     /** What the node has given the streams that are in use. */

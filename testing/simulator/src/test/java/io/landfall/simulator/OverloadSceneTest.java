@@ -230,7 +230,7 @@ class OverloadSceneTest {
         assertThat(scene.count("fused")).isGreaterThan(10 * scene.count("unfused"));
     }
 
-    /// The flood ends before the leader's groups are spread, which takes about 8 s of it.
+    /// The flood ends before the leader's groups are spread, which takes about 7 s of it.
     @Test
     void andInAConvoyOfSeparateMachines() {
         start(true);
@@ -241,13 +241,19 @@ class OverloadSceneTest {
     @Test
     void knownIssueAModestTenantWaitsWhileAFullLeadersGroupsAreSpread() {
         start(true);
-        Duration wait = modestWaitBeside(Kind.BLIND, 10);
+        Duration wait = modestWaitBeside(Kind.BLIND, 10, 6);
         assertThatThrownBy(() -> assertThat(wait).isLessThan(Duration.ofSeconds(1)))
                 .isInstanceOf(AssertionError.class);
     }
 
-    /// Requires that all its bookings commit, and that the cluster stays near its ceiling.
     private Duration modestWaitBeside(Kind kind, int seconds) {
+        return modestWaitBeside(kind, seconds, seconds);
+    }
+
+    /// Requires that all its bookings commit, and that the cluster is near its ceiling for 6 s.
+    ///
+    /// @param judgedUntil the second at which those end. A convoy's ceiling holds only until its groups are spread
+    private Duration modestWaitBeside(Kind kind, int seconds, int judgedUntil) {
         Traffic greedy = new Traffic("greedy", kind, () -> anyThreeOf(COLLECTIONS));
         Traffic modest = new Traffic("modest", Kind.READ_FIRST, () -> anyThreeOf(COLLECTIONS));
         Ceiling ceiling = ceilingOf(greedy);
@@ -255,9 +261,9 @@ class OverloadSceneTest {
         long sinceNanos = now();
         greedy.offer(3 * ceiling.perSecond, seconds);
         modest.offer(ceiling.perSecond / 10, seconds);
-        scene.pass(seconds);
+        scene.pass(judgedUntil);
         assertThat(greedy.commitsPerSecond(6) + modest.commitsPerSecond(6)).isGreaterThan(0.8 * ceiling.perSecond);
-        scene.pass(11);
+        scene.pass(seconds - judgedUntil + 11);
         assertThat(modest.ended).allMatch(Booking::committed);
         // What a calm node lets in at first is seconds of work for these.
         return modest.slowestInAHundredSince(sinceNanos + 3 * SECOND);

@@ -2,26 +2,40 @@ package io.landfall.server.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.function.DoubleSupplier;
-
 /// How much work one node may have under way in one cell. The [Door]'s lock guards it.
 ///
-/// Its size is moved so that the mean delay of its calls stays at a target, as TCP Vegas moves its window. The delay
-/// is taken over the whole call, so it shows a full loop, disk or network alike.
+/// Its size is moved so that the mean delay of its calls stays under an aim, as TCP Vegas moves its window. The delay
+/// is taken over the whole call, so it shows a full loop, disk or network alike. The aim is well above what batching,
+/// links and disks add when all is well, since a smaller pool would not mend that, and would only lower the rate.
 ///
-/// A credit is a lease. A call that takes several times as long as the others is parked, in a key's line or at a group
-/// without a majority, and costs the cell nothing, so its credit lapses. If it was only slow, what that lets in is a
-/// small share of what the cell serves. See `journal/credits.md`.
+/// A call that takes several times as long as the others is *overdue*. If a later one has been answered promptly, it is
+/// parked, in a key's line or at a group without a majority, and costs the cell nothing. Only then does its credit
+/// lapse, so a cell that answers nothing gets one pool of calls, and a few probes. See `journal/credit-bound.md`.
 final class CreditPool {
-    /// Enough queueing to keep every node busy, and little enough that no turn runs out.
-    static final long TARGET_NANOS = MILLISECONDS.toNanos(30);
+    /// Calls that take longer than this lose their turns, and are repeated. So a small pool's aim is what their
+    /// baseline
+    /// leaves of it, and at least half.
+    static final long LATE_NANOS = MILLISECONDS.toNanos(250);
 
-    /// The size at first, and after a calm.
+    /// Under this delay it may double in one review. A longer one may be the start of a long queue.
+    private static final double PROMPT_NANOS = MILLISECONDS.toNanos(30);
+
+    private static final double CAREFUL_GROWTH = 1.0 / 8;
+
+    /// Answers come in bursts, and a few that went round a queue say little of the rest.
+    private static final int GROWTH_PER_SAMPLE = 4;
+
+    /// A pool of this size fills the loops' turns, so more delay buys little. A larger one's aim falls with the square
+    /// root of its size, as Swift's does.
+    private static final int AMPLE_SIZE = 1024;
+
+    /// What it lets in at once after a calm.
     static final int FIRST_SIZE = 256;
 
     static final int LEAST_SIZE = 24;
+
+    /// So many calls may be under way besides the overdue ones, or nothing could show that those are parked.
+    static final int PROBES = 8;
 
     /// A little more than the least size, which work that has begun overshoots.
     private static final int IDLE_CREDITS = 30;
@@ -34,103 +48,69 @@ final class CreditPool {
     private static final long LONGEST_LEASE_NANOS = MILLISECONDS.toNanos(4_000);
     private static final int USUAL_CALLS_PER_LEASE = 4;
 
-    private static final long REVIEW_NANOS = MILLISECONDS.toNanos(100);
-    private static final long BATCH_NANOS = MILLISECONDS.toNanos(2);
+    /// A cell that leaves half the pool unanswered for this long, and gives no sample, counts as late.
+    private static final long SILENCE_NANOS = MILLISECONDS.toNanos(1_000);
 
-    /// A delay counts for at most this many targets, so that one slow node in five slows nobody's other work.
+    private static final long REVIEW_NANOS = MILLISECONDS.toNanos(100);
+
+    /// A delay counts for at most this many times its aim, so that one slow node in five slows nobody's other work.
     private static final int MOST_LOAD = 2;
 
-    /// It is at most this many times what was lately used, or a surge after a calm would all be let in at once.
+    /// It lets in at most this many times what was lately used, or a surge after a calm would all start at once.
     private static final int HEADROOM = 2;
 
     /// Work that goes first may use this many times the size.
     private static final int OVERDRAFT = 2;
 
-    /// A delay can also come from a lossy link, a slow disk or a busy host, which a smaller pool does not mend. So it
-    /// always holds what it has lately answered in this time, up to its usual size, and its loans besides.
-    private static final long LEAST_WORK_NANOS = 4 * TARGET_NANOS;
-
     private static final double AVERAGED_NANOS = 1e9;
-
-    /// The credits that were taken at about one time, and so lapse together.
-    static final class Batch {
-        private final Batches among;
-        private final long sinceNanos;
-        private int credits;
-        private boolean lapsed;
-
-        private Batch(Batches among, long sinceNanos) {
-            this.among = among;
-            this.sinceNanos = sinceNanos;
-        }
-    }
-
-    /// Credits that lapse after the same time.
-    private static final class Batches {
-        private final Deque<Batch> inOrder = new ArrayDeque<>();
-
-        /// Those that have neither lapsed nor been given back.
-        int credits;
-
-        Batch take(int more, long nowNanos) {
-            Batch batch = inOrder.peekLast();
-            if (batch == null || nowNanos - batch.sinceNanos >= BATCH_NANOS) {
-                batch = new Batch(this, nowNanos);
-                inOrder.add(batch);
-            }
-            batch.credits += more;
-            credits += more;
-            return batch;
-        }
-
-        void lapse(long untilNanos) {
-            while (!inOrder.isEmpty() && inOrder.getFirst().sinceNanos - untilNanos <= 0) {
-                Batch batch = inOrder.remove();
-                batch.lapsed = true;
-                credits -= batch.credits;
-            }
-        }
-    }
 
     private final int mostSize;
     private final int usualSize;
-    private final DoubleSupplier spareCores;
-    private final Batches leases = new Batches();
-    private final Batches loans = new Batches();
+    private final Leases leases = new Leases();
+    private final Leases loans = new Leases();
 
     /// For modest tenants, when the pool has no room. They are counted apart, so that neither shuts the other out.
-    private final Batches reserve = new Batches();
+    private final Leases reserve = new Leases();
 
     private int size;
+
+    /// Whether the size was last set by what was used, and not by a delay.
+    private boolean hasSlack = true;
+
+    private double aimNanos = LATE_NANOS;
     private long leaseNanos = SHORTEST_LEASE_NANOS;
-    private long periodNanos = REVIEW_NANOS;
+    private long baselineNanos;
+
+    /// When the newest call started that was answered promptly.
+    private long overtakenNanos;
 
     /// Fading, so that it is their rate times [#AVERAGED_NANOS].
-    private double answeredLately;
-
     private double lentLately;
 
     // Since the last review.
     private long reviewedNanos;
     private int peak;
     private int samples;
-    private long delaysNanos;
+    private double delaysNanos;
     private long timesNanos;
     private long baselinesNanos;
 
-    /// @param usualSize what does no harm to a cell with cores to spare, whatever the delay
-    /// @param spareCores how far it is known to have those, from 0 to 1
-    CreditPool(int usualSize, int mostSize, DoubleSupplier spareCores, long nowNanos) {
+    /// @param usualSize what it offers while little of it is used
+    CreditPool(int usualSize, int mostSize, long nowNanos) {
         this.usualSize = usualSize;
         this.mostSize = mostSize;
-        this.spareCores = spareCores;
-        size = (int) Math.min(mostSize, Math.max(FIRST_SIZE, usualSize * spareCores.getAsDouble()));
+        size = Math.min(mostSize, FIRST_SIZE);
         reviewedNanos = nowNanos;
+        overtakenNanos = nowNanos - 1;
     }
 
-    /// For how many whole transactions it has room. Each takes a loan as well as a credit.
+    /// For how many whole transactions it has room. Each takes a loan as well as a credit. Overdue calls are left out,
+    /// since a client no longer counts them. The headroom is left out too, since a client also counts its own time.
     int transactions() {
-        return Math.max(Math.ceilDiv(size, 2), size - (int) lent());
+        int room = hasSlack && leases.overdue() == 0
+                ? Math.clamp(usualSize, size, mostSize)
+                : Math.max(Math.min(size, PROBES), size - leases.overdue());
+        return Math.max(Math.ceilDiv(room, 2), room - (int) lent());
     }
 
     private double lent() {
@@ -142,92 +122,104 @@ final class CreditPool {
     }
 
     boolean hasRoom(boolean goesFirst) {
-        return used() < (goesFirst ? OVERDRAFT * size : size);
+        return used() < (goesFirst ? OVERDRAFT * size : size) || used() - leases.overdue() < Math.min(size, PROBES);
     }
 
     private int used() {
-        return leases.credits + loans.credits;
+        return leases.credits() + loans.credits();
     }
 
     boolean hasReserve() {
-        return reserve.credits < Math.min(mostSize, Math.max(size, FIRST_SIZE));
+        return reserve.credits() < Math.min(mostSize, Math.max(size, FIRST_SIZE))
+                || reserve.credits() - reserve.overdue() < Math.min(size, PROBES);
     }
 
     /// Whether it holds too little to be the cause of a delay.
     boolean isIdle() {
-        return used() + reserve.credits <= IDLE_CREDITS + lent();
+        return used() + reserve.credits() <= IDLE_CREDITS + lent();
     }
 
     /// Takes them from the reserve if even the overdraft is full.
-    Batch take(int credits, long nowNanos) {
+    Leases.Batch take(int credits, long nowNanos) {
         return take(credits, hasRoom(true) ? leases : reserve, nowNanos);
     }
 
     /// @param loan whether they stay in use for [#LOAN_NANOS]
-    void giveBack(Batch batch, int credits, boolean loan, long nowNanos) {
-        batch.credits -= credits;
-        batch.among.credits -= batch.lapsed ? 0 : credits;
+    void giveBack(Leases.Batch batch, int credits, boolean loan, long nowNanos) {
+        batch.giveBack(credits);
         if (loan) {
             lentLately += credits;
             var _ = take(credits, loans, nowNanos);
-        } else {
-            answeredLately += credits;
         }
     }
 
-    private Batch take(int credits, Batches batches, long nowNanos) {
-        Batch batch = batches.take(credits, nowNanos);
+    private Leases.Batch take(int credits, Leases from, long nowNanos) {
+        Leases.Batch batch = from.take(credits, nowNanos);
         peak = Math.max(peak, used());
         return batch;
     }
 
     /// Takes in a call that waited for no key.
-    void observe(long tookNanos, long delayNanos) {
+    void observe(long startedNanos, long tookNanos, long delayNanos) {
         samples++;
-        delaysNanos += Math.min(delayNanos, MOST_LOAD * TARGET_NANOS);
+        delaysNanos += Math.min(delayNanos, MOST_LOAD * aimNanos);
         timesNanos += tookNanos;
         baselinesNanos += tookNanos - delayNanos;
+        if (delayNanos <= LATE_NANOS && startedNanos - overtakenNanos > 0) {
+            overtakenNanos = startedNanos;
+        }
     }
 
     void advance(long nowNanos) {
-        loans.lapse(nowNanos - LOAN_NANOS);
-        leases.lapse(nowNanos - leaseNanos);
-        reserve.lapse(nowNanos - leaseNanos);
-        if (nowNanos - reviewedNanos >= periodNanos) {
+        loans.advance(nowNanos - LOAN_NANOS, nowNanos);
+        leases.advance(nowNanos - leaseNanos, overtakenNanos);
+        reserve.advance(nowNanos - leaseNanos, overtakenNanos);
+        // A distant cell is given a round trip to show the effect of each change.
+        if (nowNanos - reviewedNanos >= Math.clamp(baselineNanos, REVIEW_NANOS, 10 * REVIEW_NANOS)) {
             review(nowNanos);
         }
     }
 
-    /// Without samples it does not grow, since reads of a cache, large values and resent batches give none.
+    /// Without samples it grows only to its first size, since reads of a cache, large values and resent batches give
+    /// none.
     private void review(long nowNanos) {
-        double fading = Math.exp((reviewedNanos - nowNanos) / AVERAGED_NANOS);
-        answeredLately *= fading;
-        lentLately *= fading;
-        double next = size;
+        lentLately *= Math.exp((reviewedNanos - nowNanos) / AVERAGED_NANOS);
+        double first = FIRST_SIZE + lent();
+        double next;
         // It falls slowly. Answers come in bursts, and a few that went round a queue would let all in it lapse.
         leaseNanos = Math.max(SHORTEST_LEASE_NANOS, leaseNanos - leaseNanos / 16);
         if (samples > 0) {
-            double load = (double) delaysNanos / TARGET_NANOS / samples;
-            next = load <= 1 ? 1 + size * (1 + (1 - load) * (1 - load)) : Math.min(size, peak) * (1 - (load - 1) / 4);
+            next = sizeAfter(delaysNanos / samples);
             leaseNanos = Math.clamp(USUAL_CALLS_PER_LEASE * timesNanos / samples, leaseNanos, LONGEST_LEASE_NANOS);
-            // A distant cell is given a round trip to show the effect of each change.
-            periodNanos = Math.clamp(baselinesNanos / samples, REVIEW_NANOS, 10 * REVIEW_NANOS);
+            baselineNanos = baselinesNanos / samples;
         } else if (peak == 0) {
-            next = FIRST_SIZE;
+            next = first;
             leaseNanos = SHORTEST_LEASE_NANOS;
-            // A calm shows nothing of what the cell can do, and a cold node's first answers are few and late.
-            answeredLately = Math.max(answeredLately, FIRST_SIZE * AVERAGED_NANOS / LEAST_WORK_NANOS);
+        } else if (leases.isAnyOverdueSince(nowNanos - SILENCE_NANOS)) {
+            next = 2 * leases.overdue() >= size ? sizeAfter(MOST_LOAD * aimNanos) : size;
+        } else {
+            next = Math.max(size, Math.min(first, size * (1 + CAREFUL_GROWTH)));
         }
-        next = Math.min(next, Math.max(FIRST_SIZE, HEADROOM * peak));
-        double work =
-                Math.max(usualSize * spareCores.getAsDouble(), answeredLately * LEAST_WORK_NANOS / AVERAGED_NANOS);
-        double least = Math.max(LEAST_SIZE, Math.min(work, usualSize)) + lent();
-        size = (int) Math.min(mostSize, Math.max(next, least));
+        double needed = Math.max(first, HEADROOM * peak);
+        hasSlack = next >= needed;
+        size = (int) Math.min(mostSize, Math.max(Math.min(next, needed), LEAST_SIZE + lent()));
+        aimNanos = (LATE_NANOS - Math.min(baselineNanos, LATE_NANOS / 2))
+                * Math.min(1, Math.sqrt((double) AMPLE_SIZE / size));
         reviewedNanos = nowNanos;
         peak = used();
         samples = 0;
         delaysNanos = 0;
         timesNanos = 0;
         baselinesNanos = 0;
+    }
+
+    private double sizeAfter(double delayNanos) {
+        double load = delayNanos / aimNanos;
+        if (load > 1) {
+            return Math.min(size, peak) * (1 - (load - 1) / 4);
+        }
+        double promptness = Math.max(0, 1 - delayNanos / PROMPT_NANOS);
+        double growth = Math.max(promptness * promptness, (1 - load) * CAREFUL_GROWTH);
+        return size + Math.min(1 + size * growth, GROWTH_PER_SAMPLE * samples);
     }
 }

@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 ///
 /// Invariant: a line is empty while its pool has room for it.
 public final class Door {
-    /// The mean delay that the pools aim for.
-    public static final long TARGET_NANOS = CreditPool.TARGET_NANOS;
+    /// A call with more delay than this counts as slow.
+    public static final long SLOW_NANOS = MILLISECONDS.toNanos(30);
 
     /// Calls that take a different number of rounds, and so have their own [LatencyBaselines].
     public enum Path {
@@ -52,7 +52,7 @@ public final class Door {
         private final int[] cells;
         private final Work work;
         private final int credits;
-        private final CreditPool.Batch[] batches;
+        private final Leases.Batch[] batches;
         private final long arrivedNanos;
         private final long giveUpNanos;
         private long number;
@@ -70,7 +70,7 @@ public final class Door {
             this.work = work;
             this.arrivedNanos = arrivedNanos;
             credits = Math.min(1 + bytes / BYTES_PER_CREDIT, MOST_CREDITS_OF_A_CALL);
-            batches = new CreditPool.Batch[cells.length];
+            batches = new Leases.Batch[cells.length];
             giveUpNanos = arrivedNanos
                     + (work == Work.BEGUN ? allowedNanos / 4 * 3 : Math.min(allowedNanos / 2, LONGEST_WAIT_NANOS));
         }
@@ -94,7 +94,7 @@ public final class Door {
     /// again sooner, and that costs more than letting it wait.
     static final long LONGEST_WAIT_NANOS = SECONDS.toNanos(1);
 
-    /// What a node with cores to spare can have under way in its own cell for each loop, whatever the delay.
+    /// What a node offers its clients for each of its loops, while it is little used.
     static final int USUAL_PER_LOOP = 256;
 
     /// One start in this many goes to new work. What other nodes have begun can keep a slow node's first line full.
@@ -237,10 +237,10 @@ public final class Door {
         }
         long delay = Math.max(0, took - baseline);
         for (int number : entrant.cells) {
-            cell(number, nowNanos).pool.observe(took, delay);
+            cell(number, nowNanos).pool.observe(entrant.startedNanos, took, delay);
         }
         samples++;
-        slow += delay > TARGET_NANOS ? 1 : 0;
+        slow += delay > SLOW_NANOS ? 1 : 0;
         return delay;
     }
 
@@ -259,17 +259,11 @@ public final class Door {
     private Cell cell(int number, long nowNanos) {
         Cell cell = byNumber.get(number);
         if (cell == null) {
-            cell = new Cell(new CreditPool(loops * USUAL_PER_LOOP, mostCredits, () -> spareCoresIn(number), nowNanos));
+            cell = new Cell(new CreditPool(loops * USUAL_PER_LOOP, mostCredits, nowNanos));
             byNumber.put(number, cell);
             cells.add(cell);
         }
         return cell;
-    }
-
-    /// More calls get no more done on a machine whose cores are all busy. They only make each slower, until turns run
-    /// out. Of another cell's cores this node knows nothing, and all the cluster's nodes may be calling there.
-    private double spareCoresIn(int cell) {
-        return cell == ownCell.getAsInt() ? 1 - loop.coreShortage() : 0;
     }
 
     private boolean startOrQueue(Entrant entrant, long nowNanos) {
@@ -316,7 +310,7 @@ public final class Door {
             } else if (startOrQueue(next, nowNanos)) {
                 next.spell = next.goesFirst ? null : silences.started(next.groups(), nowNanos);
                 waiting.remove(next);
-                lateEntrant = next.waitedNanos() > TARGET_NANOS ? next : lateEntrant;
+                lateEntrant = next.waitedNanos() > SLOW_NANOS ? next : lateEntrant;
                 next.waited(true);
             }
         }

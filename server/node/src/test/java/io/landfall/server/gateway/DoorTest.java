@@ -25,8 +25,10 @@ import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/// Time is counted. Each test begins with an idle node that is short of cores, and whose commits take 10 ms.
+/// Time is counted. Each test begins with an idle node whose commits take 10 ms.
 class DoorTest {
     private static final long MS = 1_000_000;
     private static final int GREEDY = ClientIds.of("greedy", 1);
@@ -81,7 +83,6 @@ class DoorTest {
     private long nowNanos;
     private long order;
     private String nextGroups = "usual";
-    private double coreShortage = 1;
     private long busyUntilNanos;
 
     private final Loop loop = new Loop() {
@@ -109,14 +110,9 @@ class DoorTest {
         public long nanoTime() {
             return nowNanos;
         }
-
-        @Override
-        public double coreShortage() {
-            return coreShortage;
-        }
     };
     private final ThrottleReporter throttles = new ThrottleReporter(() -> nowNanos);
-    private final Door door = new Door(loop, 2, 1 << 20, () -> 0, throttles);
+    private final Door door = new Door(loop, 1, 1 << 20, () -> 0, throttles);
 
     @BeforeEach
     void learnTheDistance() {
@@ -251,7 +247,6 @@ class DoorTest {
     /// A stall leaves a queue whose calls are sent again, which trebles their cost.
     @Test
     void aCellThatFallsBehindIsNotKeptThere() {
-        coreShortage = 0;
         List<Caller> calls = new ArrayList<>();
         for (int i = 0; i < 3_000 * 20; i++) {
             busyUntilNanos += i == 3_000 ? 1_200 * MS : 0;
@@ -335,7 +330,75 @@ class DoorTest {
         Caller sound = new Caller(GREEDY, OWN, Work.NEW, 0, 10_000, call -> call.commitAfter(10 * MS, 0));
         pass(2_000);
         assertThat(sound.started).isTrue();
-        assertThat(started(parked)).as("they still get what others leave").isGreaterThan(4 * FIRST);
+        assertThat(started(parked))
+                .as("its answer shows that the first were parked")
+                .isGreaterThan(2 * FIRST);
+    }
+
+    @Test
+    void parkedCallsGetWhatSoundOnesLeave() {
+        nextGroups = "dead";
+        List<Caller> parked = unanswered(GREEDY, OWN, Work.NEW, 4_000);
+        nextGroups = "sound";
+        assertThat(offer(100, 2, () -> 10 * MS)).allMatch(call -> call.started);
+        assertThat(started(parked)).isGreaterThan(4 * FIRST);
+    }
+
+    /// As after a restart of all nodes. Tentative reads are answered, but nothing commits.
+    @Test
+    void aCellThatCommitsNothingGetsOnePoolOfCallsAndAFewProbes() {
+        List<Caller> submits = new ArrayList<>();
+        for (int millis = 0; millis < 10_000; millis++) {
+            submits.addAll(unanswered(GREEDY, OWN, Work.BEGUN, 2));
+            var _ = new Caller(GREEDY, OWN, Work.FIRST_READ, 0, 10_000, read -> door.leave(read, nowNanos));
+            pass(1);
+        }
+        assertThat(started(submits)).isLessThanOrEqualTo(2 * FIRST + 50 * CreditPool.PROBES);
+        assertThat(door.shareOf(GREEDY, nowNanos)).isLessThanOrEqualTo(CreditPool.PROBES);
+    }
+
+    @Test
+    void whenItsCallsTimeOutItGetsFewerAndWhenItAnswersAgainItGetsAll() {
+        List<Caller> lost = new ArrayList<>();
+        for (int millis = 0; millis < 10_000; millis++) {
+            lost.add(new Caller(
+                    GREEDY,
+                    OWN,
+                    Work.NEW,
+                    0,
+                    2_000,
+                    call -> loop.schedule(2_000 * MS, () -> door.leave(call, nowNanos))));
+            pass(1);
+        }
+        assertThat(started(lost.subList(4_000, 9_000))).as("in 5 s").isLessThan(FIRST);
+
+        offer(10_000, 2, () -> 10 * MS);
+        assertThat(offer(10_000, 1, () -> 10 * MS)).allMatch(call -> call.started && call.waitedNanos() == 0);
+    }
+
+    @Test
+    void callsThatGiveNoSampleStillPassBesideAPoolOfParkedOnes() {
+        unanswered(GREEDY, OWN, Work.NEW, FIRST);
+        pass(2_000);
+        for (int millis = 0; millis < 2_000; millis++) {
+            assertThat(new Caller(GREEDY, OWN, Work.NEW, 0, 10_000, call -> door.leave(call, nowNanos)).started)
+                    .isTrue();
+            pass(1);
+        }
+    }
+
+    /// As on small machines, where a turn takes as long whatever it carries, and a few calls are lucky.
+    @ParameterizedTest
+    @ValueSource(ints = {1_200, 6_000})
+    void callsThatTakeLongHoweverFewTheyAreDoNotShrinkThePool(int perSecond) {
+        Random random = new Random(1);
+        LongSupplier took = () -> (random.nextInt(20) == 0 ? 10 : 100 + random.nextInt(100)) * MS;
+        offer(perSecond, 5, took);
+        List<Caller> calls = offer(perSecond, 10, took);
+        assertThat(calls.stream()
+                        .filter(call -> call.started && call.waitedNanos() == 0)
+                        .count())
+                .isEqualTo(calls.size());
     }
 
     @Test
@@ -388,12 +451,11 @@ class DoorTest {
                 .mapToLong(call -> call.delayMillis)
                 .summaryStatistics();
         assertThat(delays.getMin()).isGreaterThan(30);
-        assertThat(delays.getMax()).isLessThan(150);
+        assertThat(delays.getMax()).isLessThan(NANOSECONDS.toMillis(CreditPool.LATE_NANOS) + 10);
     }
 
     @Test
     void aDelayThatOthersCauseDoesNotShutTheDoor() {
-        coreShortage = 0;
         offer(2_000, 1, () -> 10 * MS);
         assertThat(started(offer(2_000, 10, () -> 200 * MS))).isEqualTo(20_000);
     }
@@ -435,7 +497,7 @@ class DoorTest {
 
         assertThat(door.shareOf(GREEDY, nowNanos)).isEqualTo(FIRST / 2);
         assertThat(door.shareOf(ClientIds.of("many", 10), nowNanos)).isEqualTo(FIRST / 16);
-        pass(3_000);
+        offer(100, 3, () -> 10 * MS);
         assertThat(door.shareOf(ClientIds.of("many", 10), nowNanos)).isEqualTo(FIRST);
     }
 
