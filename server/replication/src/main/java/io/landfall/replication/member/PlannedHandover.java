@@ -12,6 +12,7 @@ final class PlannedHandover {
     /// Each try holds new transactions back for a while, so tries that are put off come ever less often.
     private static final int MOST_DOUBLINGS_OF_THAT = 4;
 
+    private static final int BEATS_LEVEL = 3;
     private static final int BEATS_OF_WARMING_UP = 120;
     private static final int BUSY_ENTRIES_PER_BEAT = 20;
 
@@ -65,6 +66,7 @@ final class PlannedHandover {
                         && followers.isFit(node)
                         && !worker.health().shunned().contains(node)
                 : isReadyToLead(node, BEATS_BEFORE_GOING_HOME * worker.heartbeatNanos())
+                        && followers.goodBeats(node) >= BEATS_BEFORE_GOING_HOME
                         && !(isBusy() && worker.catchUpPass(node).wasAskedWithin((int) worker.unlessAtEase(ticks)));
     }
 
@@ -127,11 +129,12 @@ final class PlannedHandover {
         return worker.now() - electedAt < BEATS_BEFORE_GOING_HOME * TimeoutTicks.HEARTBEAT;
     }
 
-    /// The groups of a node that was shunned go home over half a minute, a few at first and then ever more, since it
-    /// may
-    /// be sound only while it has little to do.
+    /// A node that comes and goes would cost an election each time, so it must have answered for a while. A node that
+    /// was shunned may be sound only while it has little to do, so it gets its groups over half a minute, a few at
+    /// first and then ever more.
     private boolean isReadyToLead(int node, long warmingUpNanos) {
-        return followers.goodBeats(node) >= BEATS_BEFORE_GOING_HOME
+        return followers.answeredBeats(node) >= BEATS_BEFORE_GOING_HOME
+                && followers.goodBeats(node) >= BEATS_LEVEL
                 && !followers.isStalled(node)
                 && !worker.health()
                         .wasShunnedWithin(

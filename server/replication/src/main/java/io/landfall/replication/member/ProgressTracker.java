@@ -46,6 +46,9 @@ final class ProgressTracker {
     /// For how many heartbeats in a row each has answered and kept up.
     private final Map<Integer, Integer> goodBeats = new TreeMap<>();
 
+    /// For how many in a row each has answered, however far behind it was.
+    private final Map<Integer, Integer> answeredBeats = new TreeMap<>();
+
     /// For how many in a row each has answered and been no further behind than a far one may be.
     private final Map<Integer, Integer> steadyBeats = new TreeMap<>();
 
@@ -177,6 +180,7 @@ final class ProgressTracker {
         stalledBeats.values().removeIf(beats -> beats == 0);
         onlySlow.retainAll(stalledBeats.keySet());
         goodBeats.keySet().removeIf(node -> get(new Peer(node)) == null);
+        answeredBeats.keySet().removeIf(node -> get(new Peer(node)) == null);
         steadyBeats.keySet().removeIf(node -> get(new Peer(node)) == null);
         catchUps.keySet().removeIf(node -> get(new Peer(node)) == null);
         catchUps.forEach(this::reviewRound);
@@ -188,7 +192,9 @@ final class ProgressTracker {
             Peer peer = (Peer) endpoint;
             boolean good = answeredWithin(peer, 2 * TimeoutTicks.HEARTBEAT) && holds(peer, committedAtLastBeat);
             goodBeats.put(peer.node(), good ? goodBeats(peer.node()) + 1 : 0);
-            boolean steady = answeredWithin(peer, TimeoutTicks.SILENCE) && holds(peer, committedLately.getFirst());
+            boolean answers = answeredWithin(peer, TimeoutTicks.SILENCE);
+            answeredBeats.put(peer.node(), answers ? answeredBeats(peer.node()) + 1 : 0);
+            boolean steady = answers && holds(peer, committedLately.getFirst());
             steadyBeats.put(peer.node(), steady ? steadyBeats.getOrDefault(peer.node(), 0) + 1 : 0);
         }
         committedInLastBeat = Math.max(0, committed - committedAtLastBeat);
@@ -236,6 +242,10 @@ final class ProgressTracker {
 
     int goodBeats(int node) {
         return goodBeats.getOrDefault(node, 0);
+    }
+
+    int answeredBeats(int node) {
+        return answeredBeats.getOrDefault(node, 0);
     }
 
     /// Whether it has stayed a little behind for so long that it is only far away, and is not losing ground.
