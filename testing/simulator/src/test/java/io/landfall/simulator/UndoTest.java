@@ -140,6 +140,21 @@ class UndoTest {
         assertThat(keys("a")).containsOnlyKeys("r/1", "r/2");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norIsOneThatWasEmpty(boolean wroteElsewhere) {
+        commit("before", a(put("r/1", "x"), put("~", "x")), b(put("k", "x")));
+        commit("job", a(delete("r/1")));
+        commit("close", a("delete_ranges { prefix: 'r/' }"), wroteElsewhere ? b(delete("k")) : "");
+        assertThat(undo("close")).containsExactly("close: undone");
+        assertThat(undo("close~undo")).containsExactly("close~undo: undone");
+        assertThat(undo("job")).singleElement().asString().contains("has since written 'r/1'");
+
+        assertThat(undo("job", "close")).containsExactly("close~undo~undo: undone", "job: undone");
+        assertThat(keys("a")).containsOnlyKeys("r/1", "~");
+        assertThat(keys("b")).containsOnlyKeys("k");
+    }
+
     @Test
     void anEmptyRangeThatIsDeletedBetweenItsReadAndItsCommitRefusesItToo() {
         commit("before", a(put("r/1", "x")));

@@ -15,11 +15,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /// All that one name wrote, with its repairs if it was a partial.
-record Landing(List<Outcome> outcomes, Map<Key, Written> writes) {
+///
+/// @param swept the collections in which it deleted a range, even an empty one
+record Landing(List<Outcome> outcomes, Map<Key, Written> writes, Set<String> swept) {
     /// @param write as the changes give it in detail
     record Written(long revision, String transaction, Write write) {}
 
@@ -42,13 +45,13 @@ record Landing(List<Outcome> outcomes, Map<Key, Written> writes) {
 
     /// Throws a [Refusal] unless the changes tell all that these did.
     static Landing load(ClusterCalls cluster, String clusterId, List<Outcome> outcomes) {
-        Landing landing = new Landing(outcomes, new LinkedHashMap<>());
+        Landing landing = new Landing(outcomes, new LinkedHashMap<>(), new TreeSet<>());
         for (Outcome outcome : outcomes) {
             partsThatWrote(outcome)
                     .forEach(part ->
                             landing.add(part.getCollection(), changeOf(cluster, clusterId, outcome.getId(), part)));
         }
-        if (landing.writes.isEmpty()) {
+        if (landing.writes.isEmpty() && landing.swept.isEmpty()) {
             throw new Refusal("it wrote no key");
         }
         return landing;
@@ -134,6 +137,9 @@ record Landing(List<Outcome> outcomes, Map<Key, Written> writes) {
     }
 
     private void add(String collection, Change change) {
+        if (change.getDeletedRangesCount() > 0) {
+            swept.add(collection);
+        }
         for (Write write : change.getWritesList()) {
             Key key = new Key(collection, write.getKey());
             writes.merge(key, new Written(change.getRevision(), change.getTransaction(), write), (first, repair) -> {

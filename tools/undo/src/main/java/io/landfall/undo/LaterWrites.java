@@ -49,9 +49,7 @@ final class LaterWrites {
 
     /// The absent keys that this landing's undo will count as a writer of.
     List<Key> sweptBy(Landing landing) {
-        return landing.writes().keySet().stream()
-                .map(Key::collection)
-                .distinct()
+        return Landing.collectionsOf(landing.outcomes()).stream()
                 .filter(swept::containsKey)
                 .flatMap(collection -> requireNonNull(swept.get(collection)).by(landing.name()).stream())
                 .toList();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.landfall.api.Before;
 import io.landfall.api.Entry;
 import io.landfall.api.Fate;
+import io.landfall.api.KeyRange;
 import io.landfall.api.Outcome;
 import io.landfall.api.Part;
 import io.landfall.api.PartOutcome;
@@ -45,6 +46,10 @@ public final class Undo {
     private static final int MOST_BYTES = (1 << 20) - 1024;
     private static final String LABEL = "undo";
     private static final Duration PAUSE = Duration.ofMillis(20);
+
+    /// To delete it leaves a change, by which later undos learn that a range without keys has been taken back.
+    private static final KeyRange NO_KEYS =
+            KeyRange.newBuilder().setStart("~").setEnd("~").build();
 
     private final ClusterCalls cluster;
     private final String clusterId;
@@ -322,6 +327,10 @@ public final class Undo {
                         .setRevision(each.now().getRevision());
             }
             part.addActions(each.action());
+        }
+        for (String collection : landing.swept()) {
+            parts.computeIfAbsent(
+                    collection, name -> Part.newBuilder().setCollection(name).addDeleteRanges(NO_KEYS));
         }
         Transaction.Builder undo =
                 Transaction.newBuilder().setId(id).setAtomic(true).setLabel(LABEL);
