@@ -174,8 +174,7 @@ class ConsoleWordsTest {
 
         tab.page().route("**/v1/overview*", _ -> {});
 
-        tab.awaitText("#trouble", "this node is slow to answer");
-        assertThat(tab.find("main.stale").count()).isOne();
+        tab.awaitText("body:has(main.stale) #trouble", "this node is slow to answer");
     }
 
     private void conflict(String collection, String key) {
