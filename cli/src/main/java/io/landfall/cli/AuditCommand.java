@@ -16,6 +16,7 @@ import io.landfall.api.NodeStatus;
 import io.landfall.api.Outcome;
 import io.landfall.api.PartOutcome;
 import io.landfall.api.Retirements;
+import io.landfall.api.StepsBack;
 import io.landfall.api.Write;
 import io.landfall.client.Landfall;
 import io.landfall.local.Admins;
@@ -120,6 +121,7 @@ final class AuditCommand implements Callable<Integer> {
                 connection.json, List.of("TIME", "TOKEN", "NODE", "ADMIN CALL", "RESULT"), AuditCommand::rowsOfCall)) {
             calls.stream()
                     .filter(call -> !Retirements.isOne(call)
+                            && StepsBack.timeBefore(call).isEmpty()
                             && landed.covers(call.getTime())
                             && (token.isEmpty() || call.getBy().equals(token))
                             && CollectionPatterns.match(landed.collections, call.getCollection()))
@@ -143,10 +145,13 @@ final class AuditCommand implements Callable<Integer> {
             AuditResponse trail = admins.at(node.getApi())
                     .withDeadlineAfter(connection.deadline.toMillis(), MILLISECONDS)
                     .audit(AuditRequest.getDefaultInstance());
-            if (trail.getMissing() > 0) {
-                // They have no times, so any audit may have asked for them.
-                lacks(node, "it failed to record " + trail.getMissing() + ", and does not know when");
+            reportGaps(node, trail, since);
+            ClockSteps steps = new ClockSteps(since, landed.until);
+            for (AdminCall call : trail.getCallsList().subList(trail.getSampled(), trail.getCallsCount())) {
+                StepsBack.timeBefore(call).ifPresent(time -> steps.see(time, true));
+                steps.see(LandedSince.instantOf(call.getTime()), true);
             }
+            steps.doubt().ifPresent(doubt -> lacks(node, doubt));
             if (trail.getTrimmed() && trail.getCallsCount() > trail.getSampled()) {
                 Timestamp wholeFrom = trail.getCalls(trail.getSampled()).getTime();
                 if (Timestamps.toMillis(wholeFrom) > since.toEpochMilli()) {
@@ -158,6 +163,19 @@ final class AuditCommand implements Callable<Integer> {
         } catch (StatusRuntimeException e) {
             lacks(node, String.valueOf(e.getStatus().getDescription()));
             return List.of();
+        }
+    }
+
+    private void reportGaps(NodeInfo node, AuditResponse trail, Instant since) {
+        if (trail.getMissing() > 0 && trail.getGapsCount() == 0) {
+            lacks(node, "it failed to record " + trail.getMissing() + ", and does not know when");
+        }
+        for (AuditResponse.Gap gap : trail.getGapsList()) {
+            Instant first = LandedSince.instantOf(gap.getFirst());
+            Instant last = LandedSince.instantOf(gap.getLast());
+            if (!last.isBefore(since) && (landed.until == null || first.isBefore(landed.until))) {
+                lacks(node, "it failed to record " + gap.getCalls() + " between " + first + " and " + last);
+            }
         }
     }
 

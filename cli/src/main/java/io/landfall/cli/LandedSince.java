@@ -13,6 +13,7 @@ import io.landfall.client.Landfall;
 import io.landfall.client.LandfallException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -75,23 +76,52 @@ final class LandedSince {
                 .takeCut(CutRequest.newBuilder().setFollow(true).build())
                 .join();
         ClockSteps steps = new ClockSteps(from, until);
-        eventsFrom(landfall, from)
-                .takeWhile(event -> !event.hasResolved() || event.getResolved() < now.getNumber())
-                .forEachOrdered(event -> {
-                    steps.see(instantOf(event.getTime()), event.hasResolved());
-                    LandedTransaction landed = event.getTransaction();
-                    Outcome outcome = landed.getOutcome();
-                    if (!event.hasTransaction() || !covers(outcome.getTime())) {
-                        return;
-                    }
-                    if (landed.getWithheldParts() > 0 && !(label.isEmpty() && token.isEmpty())) {
-                        hidden.accept(landed);
-                    } else if ((label.isEmpty() || outcome.getLabel().equals(label))
-                            && (token.isEmpty() || outcome.getBy().equals(token))) {
-                        chosen.accept(landed);
-                    }
-                });
-        return steps.doubt(instantOf(now.getTime()));
+        List<Long> cutsPastUntil = new ArrayList<>();
+        Instant end = readThrough(now.getNumber(), eventsFrom(landfall, from), event -> {
+            Instant time = instantOf(event.getTime());
+            steps.see(time, event.hasResolved());
+            if (event.hasResolved() && until != null && !time.isBefore(until) && cutsPastUntil.isEmpty()) {
+                cutsPastUntil.add(event.getResolved());
+            } else if (mayBeWanted(event, token)) {
+                LandedTransaction landed = event.getTransaction();
+                steps.landed(landed.getOutcome().getId(), time);
+                if (covers(event.getTime())) {
+                    (isHidden(landed, token) ? hidden : chosen).accept(landed);
+                }
+            }
+        });
+        if (until != null && !until.isBefore(from) && !cutsPastUntil.isEmpty()) {
+            var _ = readThrough(cutsPastUntil.getFirst(), landfall.followCluster(requestFrom(until)), event -> {
+                if (mayBeWanted(event, token)) {
+                    steps.landedAfterUntil(event.getTransaction().getOutcome().getId(), instantOf(event.getTime()));
+                }
+            });
+        }
+        return steps.doubt(end);
+    }
+
+    /// Returns the time of the last cut that it has read. That is a later one, if the stream skips this one.
+    private static Instant readThrough(long cut, Stream<ClusterEvent> events, Consumer<ClusterEvent> reader) {
+        Iterator<ClusterEvent> each = events.iterator();
+        while (true) {
+            ClusterEvent event = each.next();
+            reader.accept(event);
+            if (event.hasResolved() && event.getResolved() >= cut) {
+                return instantOf(event.getTime());
+            }
+        }
+    }
+
+    private boolean mayBeWanted(ClusterEvent event, String token) {
+        Outcome outcome = event.getTransaction().getOutcome();
+        return event.hasTransaction()
+                && (isHidden(event.getTransaction(), token)
+                        || ((label.isEmpty() || outcome.getLabel().equals(label))
+                                && (token.isEmpty() || outcome.getBy().equals(token))));
+    }
+
+    private boolean isHidden(LandedTransaction landed, String token) {
+        return landed.getWithheldParts() > 0 && !(label.isEmpty() && token.isEmpty());
     }
 
     /// The stream starts by the clock that dates cuts, and outcomes are dated by others.
@@ -118,7 +148,7 @@ final class LandedSince {
         return (since == null || !instant.isBefore(since)) && (until == null || instant.isBefore(until));
     }
 
-    private static Instant instantOf(Timestamp time) {
+    static Instant instantOf(Timestamp time) {
         return Instant.ofEpochSecond(time.getSeconds(), time.getNanos());
     }
 }

@@ -7,6 +7,7 @@ import io.landfall.api.AuditResponse;
 import io.landfall.api.NodeInfo;
 import io.landfall.api.NodeStatus;
 import io.landfall.api.Retirements;
+import io.landfall.api.StepsBack;
 import java.io.IOException;
 import java.time.Instant;
 import org.junit.jupiter.api.AfterEach;
@@ -57,6 +58,27 @@ class RetiredAuditTest {
         retired.trail = AuditResponse.getDefaultInstance();
         member.trail = member.trail.toBuilder().setMissing(1).build();
         assertThat(auditSince(3000)).isOne();
+    }
+
+    @Test
+    void thoseWhoseTimeIsKnownFailOnlyAnAuditOfThatTime() {
+        AuditResponse.Builder trail = AuditResponse.newBuilder().setMissing(1);
+        trail.addGapsBuilder().setCalls(1).setFirst(Timestamps.fromSeconds(10)).setLast(Timestamps.fromSeconds(2500));
+        retired.trail = trail.build();
+
+        assertThat(auditSince(2400)).isOne();
+        assertThat(auditSince(3000)).isZero();
+    }
+
+    @Test
+    void aStepBackFailsOnlyAnAuditWhoseStartItCrosses() {
+        retired.trail = AuditResponse.newBuilder()
+                .addCalls(StepsBack.from(3_000_000).setTime(Timestamps.fromSeconds(2400)))
+                .build();
+
+        assertThat(auditSince(2900)).isOne();
+        assertThat(auditSince(2300)).isZero();
+        assertThat(auditSince(3100)).isZero();
     }
 
     private int auditSince(long second) {

@@ -204,6 +204,28 @@ class ClusterStreamTest {
         assertThat(landed(pagesFrom("", 1000, since(commits.get(8))))).doesNotContain("t6 COMMITTED [a]");
     }
 
+    @Test
+    void aReaderThatIsBehindIsGivenTheCutsOnBothSidesOfAStepBack() {
+        String start = follow();
+        for (long skewSeconds : new long[] {0, -600, 0, 20, 0}) {
+            scene.cluster.members().forEach(host -> host.machine.skewClocks(skewSeconds * 1_000_000, 1));
+            scene.pass(30);
+        }
+
+        List<Long> seconds = pagesFrom(start, 1000).stream()
+                .flatMap(page -> page.getEventsList().stream())
+                .map(event -> event.getTime().getSeconds())
+                .toList();
+
+        assertThat(seconds).hasSizeLessThan(20);
+        assertThat(IntStream.range(1, seconds.size())
+                        .mapToObj(i -> seconds.get(i - 1) - seconds.get(i))
+                        .filter(back -> back > 1))
+                .satisfiesExactly(
+                        back -> assertThat(back).isBetween(597L, 600L),
+                        back -> assertThat(back).isBetween(17L, 20L));
+    }
+
     private static String since(Answer commit) {
         return "since { " + commit.getOutcome().getTime() + " }";
     }

@@ -13,6 +13,7 @@ import io.landfall.api.ReadRequest;
 import io.landfall.api.Transaction;
 import io.landfall.checker.Conditions;
 import io.landfall.checker.History;
+import io.landfall.server.Node;
 import io.landfall.server.budget.Requester;
 import io.landfall.simulator.world.World;
 import java.time.Duration;
@@ -74,6 +75,27 @@ class WrongClockTest {
             assertThat(answers.getFirst().getRoute().getWallMicros())
                     .isCloseTo(cluster.host(4).machine.process().wallMicros(), within(50_000L));
         }
+    }
+
+    @Test
+    void aNodeTellsOfAStepBackOnlyIfAMajorityTookIt() {
+        Host restarted = cluster.host(1);
+        restarted.machine.crash();
+        restarted.start();
+        assertThat(world.runUntil(restarted::isUp, Duration.ofSeconds(20))).isTrue();
+        List<Long> steps = new ArrayList<>();
+        ((Node) restarted.nodeService()).whenClockGoesBack(steps::add);
+        world.runFor(Duration.ofSeconds(10));
+        restarted.machine.skewClocks(-10 * MINUTE_MICROS, 1);
+        world.runFor(Duration.ofSeconds(10));
+        assertThat(steps).isEmpty();
+
+        long beforeMillis = restarted.nodeService().agreedMillis();
+        cluster.members().forEach(host -> host.machine.skewClocks(-10 * MINUTE_MICROS, 1));
+        world.runFor(Duration.ofSeconds(10));
+
+        assertThat(steps).isNotEmpty();
+        assertThat(steps.getFirst()).isCloseTo(beforeMillis, within(2_000L));
     }
 
     @Test

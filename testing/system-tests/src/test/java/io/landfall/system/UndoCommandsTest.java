@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.util.Timestamps;
 import io.landfall.api.Entry;
 import io.landfall.api.Transaction;
 import io.landfall.client.Draft;
@@ -114,6 +115,7 @@ class UndoCommandsTest {
             goesOn.set(false);
             bookers.forEach(CompletableFuture::join);
             cluster.nodes.start(1);
+            cluster.nodes.awaitServing(1);
         }
 
         expected.put("invoice/7", "paid");
@@ -195,7 +197,9 @@ class UndoCommandsTest {
                     .id();
             tenantId = admin.lookup(id).orElseThrow().answer().getBy();
         }
-        commit(admin, new Draft().put("acme.audited", "invoice/2", "x").build("admins-write"));
+        String later = commit(
+                        admin, new Draft().put("acme.audited", "invoice/2", "x").build("admins-write"))
+                .id();
         cluster.as("admin", "retention", "--feed", "3d").succeeded();
         admin.dropCollection("doomed");
 
@@ -204,6 +208,12 @@ class UndoCommandsTest {
                         .out())
                 .contains(tenantId, "user:17", "acme.write", "invoice/1")
                 .doesNotContain("admins-write", "SetRetention");
+        String until =
+                Timestamps.toString(admin.lookup(later).orElseThrow().answer().getTime());
+        assertThat(audit("admin", "--collection=acme.audited", "--only=writes", "--until", until)
+                        .succeeded()
+                        .out())
+                .doesNotContain("admins-write");
         cluster.nodes.kill(2);
         try {
             Command.Result lacking = audit("admin", "--only=admin");

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.HashMultiset;
@@ -26,7 +27,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,8 +54,10 @@ public final class AuditTrail {
     private final List<AdminCall> waiting = new ArrayList<>();
     private final Multiset<String> waitingByToken = HashMultiset.create();
     private final Set<List<String>> waitingKinds = new HashSet<>();
-    /// Since this process began.
-    private final AtomicInteger unwritten = new AtomicInteger();
+    private final long startNanos = System.nanoTime();
+
+    /// Those that no line tells of yet.
+    private TrailGap unwritten = TrailGap.NONE;
 
     private volatile LongSupplier clock = System::currentTimeMillis;
 
@@ -88,20 +90,33 @@ public final class AuditTrail {
         if (!(folder instanceof Path into)) {
             return;
         }
+        AdminCall dated = call.setTime(Timestamps.fromMillis(clock.getAsLong())).build();
         boolean isRepeat = !waitingKinds.add(FairSample.kindOf(call));
         if (isRepeat && waitingByToken.count(call.getBy()) >= MOST_WAITING - waiting.size()) {
-            unwritten.incrementAndGet();
+            lose(dated);
             return;
         }
         waitingByToken.add(call.getBy());
-        waiting.add(call.setTime(Timestamps.fromMillis(clock.getAsLong())).build());
+        waiting.add(dated);
         if (waiting.size() == 1) {
             disk.execute(() -> append(into, takeWaiting()));
         }
     }
 
+    private synchronized void lose(AdminCall line) {
+        unwritten = unwritten.and(TrailGap.without(line));
+    }
+
+    private synchronized TrailGap unwritten() {
+        return unwritten;
+    }
+
     private synchronized List<AdminCall> takeWaiting() {
-        List<AdminCall> taken = List.copyOf(waiting);
+        List<AdminCall> taken = new ArrayList<>(waiting);
+        if (unwritten.calls() > 0) {
+            taken.add(unwritten.line());
+            unwritten = TrailGap.NONE;
+        }
         waiting.clear();
         waitingByToken.clear();
         waitingKinds.clear();
@@ -126,7 +141,7 @@ public final class AuditTrail {
                 written = next;
             }
         } catch (IOException e) {
-            unwritten.addAndGet(calls.size() - written);
+            calls.subList(written, calls.size()).forEach(this::lose);
             LOG.warn("{} admin calls are missing from the audit trail: {}", calls.size() - written, e.toString());
         }
     }
@@ -170,8 +185,8 @@ public final class AuditTrail {
     }
 
     private AuditResponse read(Path from) {
-        AuditResponse.Builder all =
-                AuditResponse.newBuilder().setMissing(unwritten.get()).setTrimmed(Files.exists(older(from)));
+        AuditResponse.Builder all = AuditResponse.newBuilder().setTrimmed(Files.exists(older(from)));
+        unwritten().addTo(all);
         try {
             readInto(all, sample(from));
             all.setSampled(all.getCallsCount());
@@ -183,22 +198,37 @@ public final class AuditTrail {
         return all.build();
     }
 
-    private static void readInto(AuditResponse.Builder all, Path file) throws IOException {
-        if (Files.exists(file)) {
-            new String(Files.readAllBytes(file), UTF_8)
-                    .lines()
-                    .filter(line -> !line.isEmpty())
-                    .forEach(line -> parse(line, all));
+    /// A line that cannot be read was written between its neighbours. One that this process has cut short is among
+    /// its own gaps, so the others are older than this process.
+    private void readInto(AuditResponse.Builder all, Path file) throws IOException {
+        if (!Files.exists(file)) {
+            return;
         }
+        long startMillis = clock.getAsLong() - NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+        long beforeMillis = 0;
+        int torn = 0;
+        for (String text : new String(Files.readAllBytes(file), UTF_8).lines().toList()) {
+            if (parse(text) instanceof AdminCall line) {
+                long millis = Timestamps.toMillis(line.getTime());
+                TrailGap.between(torn, beforeMillis, Math.min(millis, startMillis))
+                        .addTo(all);
+                torn = 0;
+                beforeMillis = TrailGap.without(line).firstMillis();
+                TrailGap.toldBy(line).ifPresentOrElse(gap -> gap.addTo(all), () -> all.addCalls(line));
+            } else if (!text.isEmpty()) {
+                torn++;
+            }
+        }
+        TrailGap.between(torn, beforeMillis, startMillis).addTo(all);
     }
 
-    private static void parse(String line, AuditResponse.Builder all) {
+    private static @Nullable AdminCall parse(String line) {
         try {
             AdminCall.Builder call = AdminCall.newBuilder();
             JsonFormat.parser().ignoringUnknownFields().merge(line, call);
-            all.addCalls(call);
+            return call.build();
         } catch (InvalidProtocolBufferException _) {
-            all.setMissing(all.getMissing() + 1);
+            return null;
         }
     }
 

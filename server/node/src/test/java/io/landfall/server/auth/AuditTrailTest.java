@@ -54,6 +54,63 @@ class AuditTrailTest {
     }
 
     @Test
+    void aLineThatWasCutShortIsDatedByItsNeighboursAndByTheRestart(@TempDir Path folder) throws IOException {
+        AuditTrail before = new AuditTrail(folder, 1 << 20, Runnable::run);
+        before.dateBy(() -> 1_000_000);
+        before.add(call("first"));
+        Files.writeString(folder.resolve("audit.jsonl"), "\n{\"method\":\"Dr", APPEND);
+        AuditTrail after = new AuditTrail(folder, 1 << 20, Runnable::run);
+        after.dateBy(() -> 9_000_000);
+        assertThat(gapsOf(after)).singleElement().satisfies(gap -> {
+            assertThat(gap.getFirst().getSeconds()).isEqualTo(1_000);
+            assertThat(gap.getLast().getSeconds()).isBetween(8_000L, 9_000L);
+        });
+
+        after.add(call("next"));
+        AuditTrail muchLater = new AuditTrail(folder, 1 << 20, Runnable::run);
+
+        assertThat(gapsOf(muchLater))
+                .extracting(gap -> gap.getLast().getSeconds())
+                .containsExactly(9_000L);
+    }
+
+    @Test
+    void callsThatCouldNotBeWrittenAreRememberedWithTheirTimesOnceTheDiskWorks(@TempDir Path parent)
+            throws IOException {
+        Path folder = parent.resolve("gone");
+        AuditTrail trail = new AuditTrail(folder, 1 << 20, Runnable::run);
+        for (long millis : new long[] {1_000_000, 2_000_000}) {
+            trail.dateBy(() -> millis);
+            trail.add(call("lost"));
+        }
+        Files.createDirectory(folder);
+        trail.dateBy(() -> 3_000_000);
+        trail.add(call("kept"));
+
+        AuditResponse restarted = new AuditTrail(folder).read().join();
+
+        assertThat(restarted.getCallsList()).extracting(AdminCall::getRequest).containsExactly("kept");
+        assertThat(restarted.getGapsList())
+                .map(gap -> gap.getCalls() + " from " + gap.getFirst().getSeconds() + " to "
+                        + gap.getLast().getSeconds())
+                .containsExactly("2 from 1000 to 2000");
+    }
+
+    /// See "A node can forget that it failed to record admin calls" among the known issues.
+    @Test
+    void knownIssueANodeThatStopsBeforeItsNextCallForgetsThem(@TempDir Path parent) throws IOException {
+        Path folder = parent.resolve("gone");
+        new AuditTrail(folder, 1 << 20, Runnable::run).add(call("lost"));
+        Files.createDirectory(folder);
+
+        assertThat(gapsOf(new AuditTrail(folder))).isEmpty();
+    }
+
+    private static List<AuditResponse.Gap> gapsOf(AuditTrail trail) {
+        return trail.read().join().getGapsList();
+    }
+
+    @Test
     void noFloodPushesOutTheCallsOfOtherTokensOrTheOtherCallsOfItsOwn(@TempDir Path folder) {
         AuditTrail trail = new AuditTrail(folder, 4_000, Runnable::run);
         trail.add(call("").setBy("operator").setMethod("Revoke"));
