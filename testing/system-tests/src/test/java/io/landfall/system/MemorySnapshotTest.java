@@ -3,8 +3,12 @@ package io.landfall.system;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.landfall.api.NodeStatus;
+import io.landfall.client.Draft;
+import io.landfall.client.Landfall;
 import io.landfall.local.LocalCluster;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -13,11 +17,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /// A machine that its hypervisor restores with its memory. A file stands in for the hypervisor's page.
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class MemorySnapshotTest {
     @RegisterExtension
     static final TestCluster cluster = new TestCluster(5);
@@ -41,6 +49,71 @@ class MemorySnapshotTest {
 
         // With its note it would vote at once, and make a majority with the two that are left.
         List.of(0, 1).forEach(nodes::kill);
+        assertItWaitsForTheFirstTwoAndThenServes();
+    }
+
+    /// It goes first, since the other test leaves node 2 with a note that its next process will not take.
+    @Test
+    @Order(1)
+    void withoutThatPageItsPeersRemindItOfItsLog(@TempDir Path folder) throws IOException {
+        String orders = cluster.newCollection("orders");
+        nodes.kill(2);
+        Snapshot snapshot = Snapshot.of(nodes, folder);
+        nodes.start(2);
+        cluster.awaitFullStrength();
+        for (int order = 0; order < 200; order++) {
+            var _ = Retrying.commit(cluster.client(), TestCluster.unique("order"), new Draft().put(orders, "k", order));
+        }
+        List.of(0, 1, 2).forEach(nodes::kill);
+
+        snapshot.restore(nodes);
+        nodes.expectDamage(2);
+        nodes.launch(2);
+        Await.until("it stops", () -> !nodes.isRunning(2));
+        assertThat(nodes.node(2).logLines()).anyMatch(line -> line.contains("a peer remembers more of its log"));
+
+        assertItWaitsForTheFirstTwoAndThenServes();
+        assertThat(cluster.client().read(orders, "k").getInt()).isEqualTo(199);
+    }
+
+    /// See "One machine that is restored from a snapshot of its memory" among the known issues.
+    @Test
+    void knownIssuePeersThatWereDownMeanwhileServeWithoutAConfirmedWrite(@TempDir Path folder) throws IOException {
+        LocalCluster own = LocalCluster.up(folder.resolve("cluster"), TestCluster.settings(5));
+        try (Landfall client = Landfall.connect(own.addresses()).withDeadline(Await.LIMIT)) {
+            client.createCollection("orders");
+            CaughtUp.awaitInEveryFolder(own, client);
+            List.of(2, 3, 4).forEach(own::kill);
+            Snapshot snapshot = Snapshot.of(own, folder);
+            own.start(2);
+            var _ = Retrying.commit(client, "late", new Draft().put("orders", "k", 1));
+            List.of(0, 1, 2).forEach(own::kill);
+
+            snapshot.restore(own);
+            List.of(2, 3, 4).forEach(own::launch);
+            long found = client.read("orders", "k").getInt();
+
+            assertThatThrownBy(() -> assertThat(found).isEqualTo(1)).isInstanceOf(AssertionError.class);
+        } finally {
+            NodeLogs.collectAndDestroy(own);
+        }
+    }
+
+    /// Of node 2, which must be stopped.
+    private record Snapshot(Path disk, ByteString note) {
+        static Snapshot of(LocalCluster nodes, Path folder) throws IOException {
+            Path disk = folder.resolve("disk");
+            nodes.copyData(2, disk);
+            return new Snapshot(disk, ByteString.copyFrom(Files.readAllBytes(nodes.positionNote(2))));
+        }
+
+        void restore(LocalCluster nodes) throws IOException {
+            nodes.restoreData(2, disk);
+            Files.write(nodes.positionNote(2), note.toByteArray());
+        }
+    }
+
+    private void assertItWaitsForTheFirstTwoAndThenServes() {
         nodes.launch(2);
         Await.until(
                 "it waits for the two that may know more",

@@ -1,6 +1,8 @@
 package io.landfall.replication.member;
 
 import io.landfall.replication.log.SharedLog;
+import io.landfall.replication.loop.Halt;
+import io.landfall.replication.net.LogMark;
 import io.landfall.replication.net.Network;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
@@ -164,6 +166,22 @@ public final class NodeIncarnation {
 
     public long current() {
         return current.run;
+    }
+
+    public LogMark mark() {
+        return new LogMark(current(), log.end());
+    }
+
+    /// Stops the node if a peer remembers more of this run's log than there is. Without its note, the next process
+    /// begins a new run.
+    public void requireNotBehind(LogMark remembered) {
+        if (remembered.isBeyond(mark())) {
+            log.stopVouching();
+            throw Halt.because(
+                    "a peer remembers more of its log than it has, so its machine was restored from a snapshot. Start"
+                            + " it again, and it will catch up before it votes or answers",
+                    null);
+        }
     }
 
     /// Whether the log has been found empty, damaged or older than its note since that run.
