@@ -1,5 +1,7 @@
 package io.landfall.simulator;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.landfall.api.Faults;
 import io.landfall.simulator.world.Ailment;
 import io.landfall.simulator.world.Machine;
@@ -27,6 +29,7 @@ final class Nemesis {
     private final GroupAmbushes groupAmbushes;
     private boolean drawing = true;
     private boolean healed;
+    private long nextCopyAmbushNanos;
 
     Nemesis(
             World world,
@@ -79,6 +82,33 @@ final class Nemesis {
                     })
                     .play();
         }
+    }
+
+    /// Strikes the sender or the receiver of a copy that has just begun, since a quick one is over too soon for chance.
+    void ambushCopies(Archive archive) {
+        world.watchCopies((receiver, group) -> {
+            if (!drawing || plan.faults().isEmpty() || world.nowNanos() < nextCopyAmbushNanos || !world.chance(0.3)) {
+                return;
+            }
+            nextCopyAmbushNanos = world.nowNanos() + SECONDS.toNanos(1);
+            boolean isAtTheSender = world.chance(0.7);
+            world.after(
+                    world.random().nextLong(2_000_000),
+                    () -> cluster.running().stream()
+                            .filter(host ->
+                                    isAtTheSender ? leads(host, archive.nameOf(group)) : host.machine.equals(receiver))
+                            .findFirst()
+                            .filter(_ -> drawing)
+                            .ifPresent(host -> {
+                                diary.count("copy_ambushed");
+                                faultOfOneNode().accept(host);
+                            }));
+        });
+    }
+
+    private static boolean leads(Host host, String group) {
+        return host.status().getGroupsList().stream()
+                .anyMatch(held -> held.getName().equals(group) && held.hasLeader() && held.getLeader() == host.id());
     }
 
     /// In a large cluster many nodes hold nothing, so most faults strike a member of some group.

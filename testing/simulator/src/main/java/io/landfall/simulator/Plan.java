@@ -111,6 +111,30 @@ record Plan(
         return withSettings(settings.withMostCredits(most));
     }
 
+    /// The same for a run with the side loads, which make four times as many groups and many times the data. Tight
+    /// limits are there so that faults meet copies and moves. If they did not grow with the work, a sound cluster
+    /// could need minutes for it. See `journal/bugs/two-seeds-with-more-work-than-a-minute.md`.
+    Plan withLimitsForSideLoads() {
+        RaftSettings raft = settings.raft();
+        BalancingSettings balancing = settings.balancing();
+        return withSettings(new NodeSettings(
+                settings.protocol(),
+                new RaftSettings(
+                        raft.heartbeat(),
+                        raft.heapLogBytes(),
+                        raft.heapLogEntries(),
+                        raft.checkpointBytes(),
+                        raft.keptLogBytes(),
+                        raft.pinnedLogBytes(),
+                        Math.max(raft.copyBytesPerSecond(), 256 << 10),
+                        raft.handBackShare()),
+                settings.maxTimeout(),
+                settings.maxHold(),
+                new BalancingSettings(
+                        balancing.replaceAfter(), Math.max(balancing.movesPerNode(), 4), balancing.leastLoad()),
+                settings.relaying()));
+    }
+
     /// The same on two or three cells, whose directory gathers collections after ten seconds.
     Plan withSeveralCells(World world) {
         int cells = world.pick(List.of(2, 2, 3));
