@@ -1,5 +1,7 @@
 package io.landfall.replication.health;
 
+import java.util.Collection;
+import java.util.DoubleSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -34,14 +36,19 @@ final class NodeHealth {
     /// length.
     private static final int TICKS_BEFORE_DISPLACING = 30;
 
-    /// Five leaders go at the pace of the slowest, so from about here on four carry more.
+    /// Beyond what any peer loses. Five leaders go at the pace of the slowest, so from about here on four carry more.
     private static final double LEAST_STOLEN = 0.15;
 
-    private static final double TIMES_THE_STEAL_OF_ANY_PEER = 2;
     private static final int FEWEST_PEERS_TO_STAND_IN = 4;
 
-    /// A node whose loops are less busy than this leads little, or nothing is short of CPU.
-    private static final double STRAIN_OF_A_WORKING_PEER = 0.2;
+    /// Nodes on one host lose their CPU together, but each measures it at its own moments.
+    private static final int TICKS_FOR_PEERS_TO_SAY_THE_SAME = 30;
+
+    /// A machine with cores to spare may lose many, and not be hindered.
+    private static final double LEAST_HINDRANCE = 0.05;
+
+    /// A peer whose loops are this much less busy than another's leads little, as one does that is catching up.
+    private static final double STRAIN_OF_A_SHARE_OF_LEADERS = 0.3;
 
     private final int self;
     private final Runnable begun;
@@ -49,6 +56,7 @@ final class NodeHealth {
     private boolean isResting;
     private int doublings;
     private long sickTicks;
+    private long ticksAlone;
     private long restsUntil;
     private long relapsesUntil;
 
@@ -59,10 +67,13 @@ final class NodeHealth {
 
     /// Call at each tick.
     ///
-    /// @param stolen the share of the CPU time that this machine has lately wanted which its host gave to others
-    void review(long now, boolean isStalled, double stolen, Map<Integer, PeerHealth> peers) {
+    /// @param stolen see [MachineLoad]
+    /// @param hindrance the share of their time for which its loops have lately lacked a core
+    void review(long now, boolean isStalled, double stolen, double hindrance, Map<Integer, PeerHealth> peers) {
         Symptom symptom = isStalled ? Symptom.STALLED : accusation(peers);
-        if (symptom == null && isAloneInLosingItsCpu(stolen, peers)) {
+        boolean isHindered = shunned == Symptom.STEAL || hindrance >= LEAST_HINDRANCE;
+        ticksAlone = isHindered && isAloneInLosingItsCpu(stolen, peers.values()) ? ticksAlone + 1 : 0;
+        if (symptom == null && ticksAlone >= TICKS_FOR_PEERS_TO_SAY_THE_SAME) {
             symptom = Symptom.STEAL;
         }
         isResting = symptom == null;
@@ -95,15 +106,21 @@ final class NodeHealth {
         return accusers > (peers.size() + 1) / 2 ? named : null;
     }
 
-    /// Steal stops a machine too briefly to make it late, and yet sets the wait of all that it leads. Such a node still
-    /// carries most of its share. So it steps back only while all its peers are at work, and at most one does.
-    private static boolean isAloneInLosingItsCpu(double stolen, Map<Integer, PeerHealth> peers) {
-        return stolen >= LEAST_STOLEN
-                && peers.size() >= FEWEST_PEERS_TO_STAND_IN
-                && peers.values().stream()
-                        .allMatch(peer -> peer.report().shunned() == null
-                                && peer.load().strain() >= STRAIN_OF_A_WORKING_PEER
-                                && TIMES_THE_STEAL_OF_ANY_PEER * peer.load().stolen() <= stolen);
+    /// Such a machine answers probes in time, and yet sets the wait of all that it leads. It still carries most of its
+    /// share. So it steps back only while all its peers can stand in, and at most one does.
+    private static boolean isAloneInLosingItsCpu(double stolen, Collection<PeerHealth> peers) {
+        if (stolen < LEAST_STOLEN || peers.size() < FEWEST_PEERS_TO_STAND_IN) {
+            return false;
+        }
+        DoubleSummaryStatistics strains =
+                peers.stream().mapToDouble(peer -> peer.load().strain()).summaryStatistics();
+        return strains.getMax() - strains.getMin() < STRAIN_OF_A_SHARE_OF_LEADERS
+                && peers.stream()
+                        .allMatch(peer -> peer.isWarm()
+                                && peer.report().hasTraffic()
+                                && !peer.load().equals(MachineLoad.UNKNOWN)
+                                && peer.report().shunned() == null
+                                && stolen - peer.load().stolen() >= LEAST_STOLEN);
     }
 
     /// The shunned peers whose place this node may not take. Several may look sick by turns, and each exchange

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /// The node is the last of five, which are all busy.
@@ -16,7 +18,13 @@ class NodeHealthTest {
     private final Map<Integer, PeerHealth> peers = new HashMap<>();
     private final Map<Integer, Symptom> shunnedPeers = new HashMap<>();
     private final Map<Integer, MachineLoad> loads = new HashMap<>();
+    private double hindrance = 0.2;
     private long now;
+
+    @BeforeEach
+    void warmUp() {
+        pass(200, null, 0);
+    }
 
     @Test
     void oneThatIsLateIsSickWhateverTheLoad() {
@@ -28,12 +36,28 @@ class NodeHealthTest {
     void oneThatAloneLosesMuchOfItsCpuStepsBackUntilItHasRested() {
         pass(100, null, 0.1);
         assertThat(health.shunned()).isNull();
-        pass(1, null, 0.25);
+        pass(30, null, 0.25);
         assertThat(health.shunned()).isEqualTo(Symptom.STEAL);
+        hindrance = 0;
         pass(1000, null, 0.25);
         pass(199, null, 0);
         assertThat(health.shunned()).isEqualTo(Symptom.STEAL);
         pass(1, null, 0);
+        assertThat(health.shunned()).isNull();
+    }
+
+    @Test
+    void theFirstOfAHostsNodesToNoticeALossWaitsForTheOthers() {
+        pass(20, null, 0.5);
+        IntStream.range(0, 4).forEach(node -> loads.put(node, new MachineLoad(0.8f, 0.5f)));
+        pass(100, null, 0.5);
+        assertThat(health.shunned()).isNull();
+    }
+
+    @Test
+    void oneThatHasCoresToSpareMayLoseThem() {
+        hindrance = 0.02;
+        pass(100, null, 0.5);
         assertThat(health.shunned()).isNull();
     }
 
@@ -60,7 +84,8 @@ class NodeHealthTest {
 
     @Test
     void andThatOneGivesItUpAtOnce() {
-        pass(1, null, 0.25);
+        pass(30, null, 0.25);
+        assertThat(health.shunned()).isEqualTo(Symptom.STEAL);
         shunnedPeers.putAll(Map.of(0, Symptom.LOSSY, 1, Symptom.LATE));
         pass(1, null, 0.25);
         assertThat(health.shunned()).isNull();
@@ -73,9 +98,10 @@ class NodeHealthTest {
                 PeerHealth peer = peers.computeIfAbsent(node, _ -> new PeerHealth());
                 var report = new Probe.Report(true, shunnedPeers.get(node), false, DiskHealth.IDLE, List.of());
                 peer.heard(new Probe.Ping(new Probe.Stamp(1, now), report, node < 3 ? accusation : null, 0));
+                peer.tick();
                 peer.heard(loads.getOrDefault(node, BUSY));
             }
-            health.review(now, false, stolen, peers);
+            health.review(now, false, stolen, hindrance, peers);
         }
     }
 }
