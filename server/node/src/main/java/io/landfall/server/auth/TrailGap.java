@@ -3,6 +3,7 @@ package io.landfall.server.auth;
 import com.google.protobuf.util.Timestamps;
 import io.landfall.api.AdminCall;
 import io.landfall.api.AuditResponse;
+import java.time.Instant;
 import java.util.Optional;
 
 /// Admin calls that an [AuditTrail] lacks, and the times between which they were taken. In its files it is a line like
@@ -31,7 +32,7 @@ record TrailGap(int calls, long firstMillis, long lastMillis) {
         String[] numbers = line.getRequest().split(SINCE, -1);
         return Optional.of(new TrailGap(
                 Integer.parseInt(numbers[0]),
-                Timestamps.toMillis(Timestamps.parseUnchecked(numbers[1])),
+                Instant.parse(numbers[1]).toEpochMilli(),
                 Timestamps.toMillis(line.getTime())));
     }
 
@@ -46,7 +47,7 @@ record TrailGap(int calls, long firstMillis, long lastMillis) {
         return AdminCall.newBuilder()
                 .setTime(Timestamps.fromMillis(lastMillis))
                 .setMethod(METHOD)
-                .setRequest(calls + SINCE + Timestamps.toString(Timestamps.fromMillis(firstMillis)))
+                .setRequest(calls + SINCE + Instant.ofEpochMilli(firstMillis))
                 .build();
     }
 
