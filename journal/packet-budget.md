@@ -99,3 +99,23 @@ Two smaller changes came with it:
 
 - **A Raft batch counts as one message.** Counted by its bytes, a link within a cell got five times the writes of another. A round then took 6 ms, while a PEND and its answer took 21, since a booking waits for the slowest of its parts. By arithmetic the best ratio is a little over two, which is what plain counts give, and the gaps then cost a sixth less.
 - **Long gaps end on a coarser grid,** of an eighth to a quarter of the gap. Several links then share one waking of the node and of the tunnel. By the table, that saves 0.05 to 0.1 of a core.
+
+## Unequal small machines
+
+That rule was timed on hosts of which about a third were half as fast as the others, and **25 machines carried only 16,000 to 22,000 of 30,000 a second** in the first minute. The samples showed a hole in it:
+
+| In one run | Packets sent a second | Cores outside the node | Idle |
+| --- | --- | --- | --- |
+| A fast machine | 6,500 | 0.5 | 0.9 |
+| A slow one | 1,600 to 2,000 | 0.6 | 0.02 |
+
+The slow machine had cut its own packets by two thirds, and its tunnel was no less busy. Its fast peers had cores to spare, and so sent to it at their whole budgets.
+
+| Option | Verdict |
+| --- | --- |
+| Write no more often than the peer does | It needs no new message, but a peer that has little to say looks like one that is short of cores |
+| The peer tells its gap | A full node's turns are so long that it stays under its budget, and has no gap just when it most needs one |
+| The peer tells its budget | A node that was given a large one for its many links would be held to those of the others |
+| **The peer tells how far its shortage has stretched its gaps** | A link takes the greater stretch of its two ends, and a write counts that many times against the budget. So a light load is still not held |
+
+That message rides on a write, ten times a second at most, and is believed for half a second. Machines of ten cores or more, and nodes on loopback, never send it.

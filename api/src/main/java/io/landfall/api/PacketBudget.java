@@ -42,20 +42,22 @@ public final class PacketBudget {
     /** A packet that stays on its machine passes no device, queue or tunnel. */
     private static final int LOOPBACK_FACTOR = 8;
 
-    private final int mostWritesPerSecond;
+    private final int writesPerSecond;
     private final LongAdder writes = new LongAdder();
     private final LongAdder gapsNanos = new LongAdder();
+
+    /** The period's writes, each counted as many times as its gap was stretched. */
+    private final DoubleAdder spent = new DoubleAdder();
+
     private final DoubleAdder weightSeconds = new DoubleAdder();
     private final AtomicLong periodStartNanos;
-    private volatile long writesBeforePeriod;
     private volatile double totalWeight;
-    private volatile double writesPerSecond;
+    private volatile double stretch = 1;
 
     /** From 0, with no gaps, to 1, at which connections that always have something to send just use the budget. */
     private volatile double tightness;
 
     public PacketBudget(int writesPerSecond, long nowNanos) {
-        mostWritesPerSecond = writesPerSecond;
         this.writesPerSecond = writesPerSecond;
         periodStartNanos = new AtomicLong(nowNanos);
     }
@@ -81,8 +83,13 @@ public final class PacketBudget {
      * @param shortage from 0, with cores to spare, to 1
      */
     public void setCoreShortage(double shortage, int cores) {
-        double mostStretch = Math.max(1, (double) mostWritesPerSecond / cores / LEAST_WRITES_PER_CORE);
-        writesPerSecond = mostWritesPerSecond / (1 + shortage * (mostStretch - 1));
+        double mostStretch = Math.max(1, (double) writesPerSecond / cores / LEAST_WRITES_PER_CORE);
+        stretch = 1 + shortage * (mostStretch - 1);
+    }
+
+    /** How many times as long the gaps are for the shortage of cores. */
+    public double stretch() {
+        return stretch;
     }
 
     /** For a new connection. It need not be given back. */
@@ -106,9 +113,7 @@ public final class PacketBudget {
             return;
         }
         double seconds = (nowNanos - start) / 1e9;
-        long total = writes.sum();
-        double used = (total - writesBeforePeriod) / seconds / writesPerSecond;
-        writesBeforePeriod = total;
+        double used = spent.sumThenReset() / seconds / writesPerSecond;
         double weightBefore = totalWeight;
         totalWeight = average(weightBefore, weightSeconds.sumThenReset(), seconds);
         // A long period was a pause, and gives back as much as all the short ones in it would have.
@@ -130,14 +135,22 @@ public final class PacketBudget {
 
         /** Records a write, and returns how many nanoseconds should pass before the next. */
         public long wrote(int messages, long nowNanos) {
+            return wrote(messages, 1, nowNanos);
+        }
+
+        /** @param peerStretch the other end's {@link #stretch}, which holds if it is greater */
+        public long wrote(int messages, double peerStretch, long nowNanos) {
+            double times = Math.max(stretch, peerStretch);
             double seconds = messagesPerSecond == 0 ? 0 : (nowNanos - wroteNanos) / 1e9;
             wroteNanos = nowNanos;
             messagesPerSecond = average(messagesPerSecond, Math.max(1, messages), seconds);
             double weight = Math.sqrt(messagesPerSecond);
             weightSeconds.add(weight * Math.min(seconds, AVERAGED_SECONDS));
             writes.increment();
+            spent.add(times);
             reviewIfDue(nowNanos);
-            long gap = (long) Math.min(LONGEST_GAP_NANOS, 1e9 * tightness * totalWeight / weight / writesPerSecond);
+            long gap = (long)
+                    Math.min(LONGEST_GAP_NANOS, 1e9 * times * tightness * totalWeight / weight / writesPerSecond);
             if (gap < LEAST_GAP_NANOS) {
                 return 0;
             }
