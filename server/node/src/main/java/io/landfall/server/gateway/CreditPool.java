@@ -64,6 +64,18 @@ final class CreditPool {
 
     private static final double AVERAGED_NANOS = 1e9;
 
+    /// Sums over the calls that waited for no key.
+    private static final class Samples {
+        int count;
+        double delaysNanos;
+        long timesNanos;
+        long baselinesNanos;
+
+        double delayNanos() {
+            return delaysNanos / Math.max(1, count);
+        }
+    }
+
     private final int mostSize;
     private final int usualSize;
     private final Leases leases = new Leases();
@@ -90,10 +102,8 @@ final class CreditPool {
     // Since the last review.
     private long reviewedNanos;
     private int peak;
-    private int samples;
-    private double delaysNanos;
-    private long timesNanos;
-    private long baselinesNanos;
+    private Samples reads = new Samples();
+    private Samples commits = new Samples();
 
     /// @param usualSize what it offers while little of it is used
     CreditPool(int usualSize, int mostSize, long nowNanos) {
@@ -160,11 +170,12 @@ final class CreditPool {
     }
 
     /// Takes in a call that waited for no key.
-    void observe(long startedNanos, long tookNanos, long delayNanos) {
-        samples++;
-        delaysNanos += Math.min(delayNanos, MOST_LOAD * aimNanos);
-        timesNanos += tookNanos;
-        baselinesNanos += tookNanos - delayNanos;
+    void observe(Door.Path path, long startedNanos, long tookNanos, long delayNanos) {
+        Samples samples = path == Door.Path.READ ? reads : commits;
+        samples.count++;
+        samples.delaysNanos += Math.min(delayNanos, MOST_LOAD * aimNanos);
+        samples.timesNanos += tookNanos;
+        samples.baselinesNanos += tookNanos - delayNanos;
         if (delayNanos <= LATE_NANOS && startedNanos - overtakenNanos > 0) {
             overtakenNanos = startedNanos;
         }
@@ -188,10 +199,13 @@ final class CreditPool {
         double next;
         // It falls slowly. Answers come in bursts, and a few that went round a queue would let all in it lapse.
         leaseNanos = Math.max(SHORTEST_LEASE_NANOS, leaseNanos - leaseNanos / 16);
-        if (samples > 0) {
-            next = sizeAfter(delaysNanos / samples);
-            leaseNanos = Math.clamp(USUAL_CALLS_PER_LEASE * timesNanos / samples, leaseNanos, LONGEST_LEASE_NANOS);
-            baselineNanos = baselinesNanos / samples;
+        // A commit crosses several times as many queues as a read, and many reads would hide its delay.
+        Samples slower = commits.count > 0 && commits.delayNanos() >= reads.delayNanos() ? commits : reads;
+        if (slower.count > 0) {
+            next = sizeAfter(slower.delayNanos());
+            long usualNanos = slower.timesNanos / slower.count;
+            leaseNanos = Math.clamp(USUAL_CALLS_PER_LEASE * usualNanos, leaseNanos, LONGEST_LEASE_NANOS);
+            baselineNanos = slower.baselinesNanos / slower.count;
         } else if (peak == 0) {
             next = first;
             leaseNanos = SHORTEST_LEASE_NANOS;
@@ -207,10 +221,8 @@ final class CreditPool {
                 * Math.min(1, Math.sqrt((double) AMPLE_SIZE / size));
         reviewedNanos = nowNanos;
         peak = used();
-        samples = 0;
-        delaysNanos = 0;
-        timesNanos = 0;
-        baselinesNanos = 0;
+        reads = new Samples();
+        commits = new Samples();
     }
 
     private double sizeAfter(double delayNanos) {
@@ -220,6 +232,6 @@ final class CreditPool {
         }
         double promptness = Math.max(0, 1 - delayNanos / PROMPT_NANOS);
         double growth = Math.max(promptness * promptness, (1 - load) * CAREFUL_GROWTH);
-        return size + Math.min(1 + size * growth, GROWTH_PER_SAMPLE * samples);
+        return size + Math.min(1 + size * growth, GROWTH_PER_SAMPLE * (reads.count + commits.count));
     }
 }

@@ -100,6 +100,8 @@ public final class Door {
     /// One start in this many goes to new work. What other nodes have begun can keep a slow node's first line full.
     private static final int STARTS_PER_NEW = 8;
 
+    private static final int LEAST_PART_OFFERED = 4;
+    private static final double AVERAGED_NANOS = MILLISECONDS.toNanos(400);
     private static final int BYTES_PER_CREDIT = 8 << 10;
     private static final int MOST_CREDITS_OF_A_CALL = 16;
     private static final long TICK_NANOS = MILLISECONDS.toNanos(4);
@@ -143,6 +145,9 @@ public final class Door {
 
     /// The largest pool that was in use before the last review. A slow cell then holds no client back from the others.
     private int offered;
+
+    /// How many calls wait, over the last few reviews.
+    private double waitingLately;
 
     private boolean wasDelaying;
 
@@ -237,7 +242,7 @@ public final class Door {
         }
         long delay = Math.max(0, took - baseline);
         for (int number : entrant.cells) {
-            cell(number, nowNanos).pool.observe(entrant.startedNanos, took, delay);
+            cell(number, nowNanos).pool.observe(path, entrant.startedNanos, took, delay);
         }
         samples++;
         slow += delay > SLOW_NANOS ? 1 : 0;
@@ -245,10 +250,12 @@ public final class Door {
     }
 
     /// How many calls the client should have under way for this node's sake. It is a hint, which spares the node
-    /// calls that would only wait.
+    /// calls that would only wait. While calls do wait, it is less than the credits: a transaction may make several
+    /// calls at once, and keeps its turns elsewhere while one of them waits here.
     public synchronized int shareOf(int client, long nowNanos) {
         reviewIfDue(nowNanos);
-        return shares.shareOf(client, offered);
+        int left = Math.max(Math.ceilDiv(offered, LEAST_PART_OFFERED), offered - (int) waitingLately);
+        return shares.shareOf(client, shares.isModest(client) ? offered : left);
     }
 
     /// Whether work that nobody waits for should give way.
@@ -339,6 +346,7 @@ public final class Door {
             return;
         }
         shares.advance(nowNanos);
+        waitingLately += (waiting.size() - waitingLately) * -Math.expm1((reviewedNanos - nowNanos) / AVERAGED_NANOS);
         noteThrottles();
         if (largestUsed > 0) {
             offered = largestUsed;

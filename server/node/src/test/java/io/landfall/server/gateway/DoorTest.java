@@ -501,6 +501,39 @@ class DoorTest {
         assertThat(door.shareOf(ClientIds.of("many", 10), nowNanos)).isEqualTo(FIRST);
     }
 
+    /// One cell is slow, so the other's pool says nothing of how many calls would get in.
+    @Test
+    void whileCallsWaitClientsAreAskedForFewerButAModestOneIsNot() {
+        for (int millis = 0; millis < 3_000; millis++) {
+            unanswered(GREEDY, OTHER, Work.NEW, 1);
+            var _ = new Caller(GREEDY, OWN, Work.NEW, 0, 10_000, call -> call.commitAfter(10 * MS, 0));
+            pass(1);
+        }
+        assertThat(door.shareOf(GREEDY, nowNanos)).isEqualTo(FIRST / 4);
+        assertThat(door.shareOf(MODEST, nowNanos)).isEqualTo(FIRST);
+    }
+
+    @Test
+    void manyPromptReadsDoNotHideAQueueOfCommits() {
+        List<Caller> commits = new ArrayList<>();
+        for (int i = 0; i < 3_000 * 10; i++) {
+            commits.add(new Caller(GREEDY, OWN, Work.NEW, 0, 10_000, call -> call.commitAfter(serve(1_000), 0)));
+            for (int reads = 0; reads < 5; reads++) {
+                var _ = new Caller(GREEDY, OWN, Work.NEW, 0, 10_000, read -> {
+                    door.observe(read, Door.Path.READ, OWN, nowNanos);
+                    door.leave(read, nowNanos);
+                });
+            }
+            passNanos(1_000 * MS / 3_000);
+        }
+        assertThat(commits.stream()
+                        .skip(10_000)
+                        .mapToLong(call -> call.delayMillis)
+                        .max()
+                        .orElseThrow())
+                .isBetween(1L, 300L);
+    }
+
     @Test
     void onlyATransactionsFirstCallsAreNewWork() {
         ReadRequest.Builder read =
