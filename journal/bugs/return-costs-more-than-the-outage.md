@@ -12,9 +12,9 @@
 
 The clients' shares, the pool of credits and shunning made it deep. They have entries of their own.
 
-**The fix.** Steps follow the node's acknowledgements, its own groups come first and go home without the warming up, and the directory gives its homes back. [The design](../returns.md) has the options and the numbers.
+**The fix.** Steps follow the node's acknowledgements, its own groups come first and go home without the warming up unless it has restarted, and the directory gives its homes back. [The design](../returns.md) has the options and the numbers.
 
-**What it costs.** For a few seconds, the leaders spend more on catching up than they did. A node that has just started gets its leaders over a second or two, and not over half a minute.
+**What it costs.** For a few seconds, the leaders spend more on catching up than they did.
 
 **The tests.** In `CatchUpPaceTest`, `aZoneOfTwoIsLevelAndLeadsAgainSoonerThanItWasAway` and `theGroupsThatANodeIsToLeadComeFirst…`, and `LeaderPlannerTest.nodesThatReturnToABusyCellGetTheirOwnHomesBackAtOnce`. Each fails without the fix.
 `CatchUpPaceTest` had three cases that demanded the old, slow paces. They went with those paces, and `aFarNodeIsFedLittleAtATimeAndStillGainsGround` holds the pace that is left from both sides.

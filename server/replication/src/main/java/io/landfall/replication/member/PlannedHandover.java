@@ -129,18 +129,22 @@ final class PlannedHandover {
         return worker.now() - electedAt < BEATS_BEFORE_GOING_HOME * TimeoutTicks.HEARTBEAT;
     }
 
-    /// A node that comes and goes would cost an election each time, so it must have answered for a while. A node that
-    /// was shunned may be sound only while it has little to do, so it gets its groups over half a minute, a few at
-    /// first and then ever more.
+    /// A node that comes and goes would cost an election each time, so it must have answered for a while.
     private boolean isReadyToLead(int node, long warmingUpNanos) {
         return followers.answeredBeats(node) >= BEATS_BEFORE_GOING_HOME
                 && followers.goodBeats(node) >= BEATS_LEVEL
                 && !followers.isStalled(node)
-                && !worker.health()
-                        .wasShunnedWithin(
-                                node,
-                                worker.unlessAtEase(warmingUpNanos),
-                                worker.loop().nanoTime());
+                && !isWarmingUp(node, worker.unlessAtEase(warmingUpNanos));
+    }
+
+    /// A node that was shunned may be sound only while it has little to do, and one that has started into a busy cell
+    /// has yet to compile a leader's code. They get their groups over half a minute, a few at first.
+    private boolean isWarmingUp(int node, long nanos) {
+        long now = worker.loop().nanoTime();
+        return worker.health().wasShunnedWithin(node, nanos, now)
+                || (isBusy()
+                        && worker.health().isNewerThan(node, nanos, now)
+                        && worker.catchUpPass(node).wasAskedWithin(BEATS_OF_WARMING_UP * TimeoutTicks.HEARTBEAT));
     }
 
     /// An election that needs a vote from a slow log stops the group for several of its syncs.
