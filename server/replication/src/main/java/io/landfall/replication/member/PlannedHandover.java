@@ -15,6 +15,7 @@ final class PlannedHandover {
     private static final int BEATS_LEVEL = 3;
     private static final int BEATS_OF_WARMING_UP = 120;
     private static final int BUSY_ENTRIES_PER_BEAT = 20;
+    private static final double STRAIN_THAT_SHARES = 0.5;
 
     private final RaftMember member;
     private final RaftWorker worker;
@@ -92,8 +93,12 @@ final class PlannedHandover {
                     .filter(placement.members()::contains)
                     .toList();
             successor = followers.fittest(staying, member::inSuccession).or(() -> anyIfMostAreSlow(staying));
-        } else if (isBusy() && hasJustReplacedALostLeader() && couldElectPromptly(members)) {
-            successor = standIn(members);
+        } else if (hasWonFromALostLeader() && couldElectPromptly(members)) {
+            // Their callers have just waited for an election, and now have a backlog. So all of them go at once.
+            standIn(members).ifPresent(node -> {
+                noteTry();
+                transfer.beginIfHarmless(node);
+            });
         }
         if (successor.isPresent() && (wasGathered || worker.takeHandover(isBusy()))) {
             noteTry();
@@ -105,8 +110,10 @@ final class PlannedHandover {
         }
     }
 
-    private boolean hasJustReplacedALostLeader() {
+    /// A loop that has won too much takes long turns, and so its busy groups may have few entries.
+    private boolean hasWonFromALostLeader() {
         return isNewlyElected()
+                && (isBusy() || worker.loop().strain() >= STRAIN_THAT_SHARES)
                 && !hasTried
                 && !member.isHome()
                 && predecessor != Peer.NOBODY
