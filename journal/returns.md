@@ -1,0 +1,56 @@
+# A return that costs less than the outage
+
+**The problem.** After 20 s without a zone of two, five machines [committed less than three had](bugs/return-costs-more-than-the-outage.md). All groups caught up together at 1.3 times the writes, so the two led nothing for over a minute.
+
+## What catching up costs
+
+| Where | Measured |
+| --- | --- |
+| The node that returns | About 0.5 CPU-seconds for 80,000 bookings, a fortieth of what they cost the first time. We had guessed five times as much |
+| A leader's loops | 3 to 7% of their samples, at 60,000 a second and the old pace |
+| A leader's readers | 3 to 4 CPU-seconds for 20 s at 30,000 a second. A block is read whole, and from the disk, since the log is written past the cache |
+
+So the slow pace saved little, and the reading is what a leader feels.
+
+## What was changed
+
+| Change | Why | By itself |
+| --- | --- | --- |
+| One step of 64 KB is on its way from each busy loop, and the next leaves when it is acknowledged. Each tick makes that up to twice the writes | The pace had five thresholds, and none of them looked at the link or the follower | Simulated: level in under 4 s after 10 s away, where it took over 20 |
+| A node's own groups come first | They are a fifth of what a leader owes it, and each takes work off that leader | Simulated, 200 ms away: it leads while the others still catch up |
+| A read is sixteen steps, and is sent group by group | Steps that small would otherwise be a message of 3 KB for each group | Not timed |
+| No empty append goes beside each step | Each doubled the messages through MicroRaft | Not timed |
+| Entries are decoded out of the reader's buffer, and a block's length is guessed from the last ones' | A block over 4 KB took four system calls and two copies, and all were kept until the last had been read | The readers were full for 2 s at 30,000 a second, and for 8 s at 52,000 before. The runs do not compare well |
+| A group goes home when it has been level for three heartbeats, and its home has answered for 3 s | It waited 3 s after it was level, and if it was busy, up to 30 s more | The first handover came 3.5 s after the heal, where it was 5.5 |
+| The directory gives back the homes that it shared out | It leaves a group that it has moved alone for five minutes | On one host, a node that had returned led 46 of its 64 groups after 24 s. Now it has all after 5 |
+| The directory looks at once when a node is lost or back | Peers report that together. The report that made a majority came within 400 ms of the last look, and the next one 5 s later | By reading, and in `LeaderPlannerTest` |
+| Under load, the winner of a lost leader's groups passes them to the voters that were to stand first | A cut reaches one survivor last, and that has the longest logs. On machines one won nearly all in one cut of five | Simulated: it leads 17 to 23 of 60 after 1.2 s, where it kept 36 |
+| A group is fed at full speed once its entries have waited for 150 ms | That took up to 500 ms, and every idle group counted too | Not timed |
+
+## On separate machines
+
+Five of 8 cores in three zones, with two cut off for 20 s, one run each. Steal was under 0.02 cores. Hosts differed between sittings, and the builds have other work too.
+
+| Build | Rate | First and last group at home, s after the heal | Commits after the heal |
+| --- | --- | --- | --- |
+| `a9e2ad10` | 30,000 | 17, 44 | The whole rate, on quick hosts |
+| `a9e2ad10` | 60,000 | 27, and not by the end | About 50,000 to the end |
+| `fc2f70c3`: steps and order | 52,000, which three did not carry | 5.5, 17 | Under the rate for 11 s |
+| `c682c539`: cheaper reads, and steps of 256 KB for a node's own groups | 30,000. Two machines were half as fast | 3.5, 9 | 22,000 and 21,000 for two seconds, and p99 near 1,000 for seven |
+
+## What failed
+
+- **Larger steps for a node's own groups.** They cost a quarter of the commits for a second or two, on one host and on machines, and the groups then waited for their 3 s anyway.
+- **No warming up for anybody.** A process that had just started got 64 groups within 2 s, and p99 was 2 s for the next four, on shared cores. So busy groups still come back over half a minute to a new process, and at once only to one that has led them.
+- **Waiting half a second for other groups to begin together** also held up a new leader whose follower lacked a few entries, and a gathered cell's deputy took over too late. A new leader does not wait.
+
+## Not taken
+
+- **One group at a time.** Each would read every block again. Two classes read a block twice.
+- **One pass for both nodes of a zone** would halve the reading, but keeps the two in step.
+- **Readers at a low priority.** A read that is starved for 5 s marks the node as stalled.
+- **Closing a black-holed connection sooner.** By reading, a link gives its connection up after three unanswered pings, and each new attempt lasts a second. So no back-off of TCP's outlasts a long cut, and the first answers came within about a second of the heal.
+
+## Left
+
+A leader's load is its messages over its whole report's period, so a group that it has just won looks lighter than it is. The directory may then give that node too much, until the next weighings.
