@@ -17,3 +17,8 @@ When a zone of two is cut off and returns, what holds the rate down?
 **The questions,** for the same two shapes, after the first changes to catching up, the loops, the packet budget and shunning.
 When three machines are left, do pinned loops keep the other threads from idle cores? What does a machine that loses two cores cost?
 Do 25 small machines now carry the peak from their ramp on, and are collections of an untouched heap what deposes their leaders?
+
+## The third sitting
+
+**The questions,** for the same two shapes. Does the rate of 25 small machines still swing, now that an overload's excess stays in the client, and how much of their trouble is the optimising compiler?
+What do a lost zone, and a second failure while a node catches up, now cost five large ones at 30,000 a second?
