@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /// @param firstHeardNanos when each peer's present process was first heard
 /// @param silentTo for each peer that is silent to this node, all the nodes that find it so
 /// @param unheard the peers that have been silent to this node for longer than a pause explains
+/// @param behind the peers that have lately said that their loops are behind with their work
 public record HealthView(
         @Nullable Symptom own,
         boolean isCutOff,
@@ -21,8 +22,10 @@ public record HealthView(
         Map<Integer, Long> readmittedNanos,
         Map<Integer, Long> firstHeardNanos,
         Map<Integer, Set<Integer>> silentTo,
-        List<Integer> unheard) {
-    static final HealthView SOUND = new HealthView(null, false, Set.of(), Map.of(), Map.of(), Map.of(), List.of());
+        List<Integer> unheard,
+        Set<Integer> behind) {
+    static final HealthView SOUND =
+            new HealthView(null, false, Set.of(), Map.of(), Map.of(), Map.of(), List.of(), Set.of());
 
     /// Whether it does not answer this node, nor a majority of these voters. They can then elect another leader.
     public boolean isSilentToMost(int node, List<Integer> voters) {

@@ -44,8 +44,8 @@ final class NodeHealth {
     /// Nodes on one host lose their CPU together, but each measures it at its own moments.
     private static final int TICKS_FOR_PEERS_TO_SAY_THE_SAME = 30;
 
-    /// A machine with cores to spare may lose many, and not be hindered.
-    private static final double LEAST_HINDRANCE = 0.05;
+    /// Loops with time to spare make up for a lost core, at less cost than a move of their leaders.
+    private static final double LEAST_PRESSURE = 0.6;
 
     /// A peer whose loops are this much less busy than another's leads little, as one does that is catching up.
     private static final double STRAIN_OF_A_SHARE_OF_LEADERS = 0.3;
@@ -68,11 +68,11 @@ final class NodeHealth {
     /// Call at each tick.
     ///
     /// @param stolen see [MachineLoad]
-    /// @param hindrance the share of their time for which its loops have lately lacked a core
-    void review(long now, boolean isStalled, double stolen, double hindrance, Map<Integer, PeerHealth> peers) {
+    /// @param pressure the share of their time for which its loops have lately been busy or lacked a core
+    void review(long now, boolean isStalled, double stolen, double pressure, Map<Integer, PeerHealth> peers) {
         Symptom symptom = isStalled ? Symptom.STALLED : accusation(peers);
-        boolean isHindered = shunned == Symptom.STEAL || hindrance >= LEAST_HINDRANCE;
-        ticksAlone = isHindered && isAloneInLosingItsCpu(stolen, peers.values()) ? ticksAlone + 1 : 0;
+        boolean isPressed = shunned == Symptom.STEAL || pressure >= LEAST_PRESSURE;
+        ticksAlone = isPressed && isAloneInLosingItsCpu(stolen, peers.values()) ? ticksAlone + 1 : 0;
         if (symptom == null && ticksAlone >= TICKS_FOR_PEERS_TO_SAY_THE_SAME) {
             symptom = Symptom.STEAL;
         }

@@ -9,8 +9,9 @@ final class TimeoutTicks {
     static final int LOYALTY = 4 * HEARTBEAT;
     /// A follower that hears nothing for this long looks for a new leader.
     static final int LEADER_TIMEOUT = 5 * HEARTBEAT;
-    /// The same with steady leaders. It outlasts a pause of 2 s, and leaves a transaction some of its default timeout.
-    static final int STEADY_LEADER_TIMEOUT = 12 * HEARTBEAT;
+    /// The same if the leader's node says that it is behind with its work, or with steady leaders. It outlasts a pause
+    /// of 2 s, and leaves a transaction some of its default timeout.
+    static final int PATIENT_LEADER_TIMEOUT = 12 * HEARTBEAT;
 
     /// A leader that hears from no majority for this long steps down. Answers wait for disks, so it is patient.
     static final int QUORUM_TIMEOUT = 10 * HEARTBEAT;

@@ -18,7 +18,7 @@ class NodeHealthTest {
     private final Map<Integer, PeerHealth> peers = new HashMap<>();
     private final Map<Integer, Symptom> shunnedPeers = new HashMap<>();
     private final Map<Integer, MachineLoad> loads = new HashMap<>();
-    private double hindrance = 0.2;
+    private double pressure = 0.8;
     private long now;
 
     @BeforeEach
@@ -38,7 +38,7 @@ class NodeHealthTest {
         assertThat(health.shunned()).isNull();
         pass(30, null, 0.25);
         assertThat(health.shunned()).isEqualTo(Symptom.STEAL);
-        hindrance = 0;
+        pressure = 0;
         pass(1000, null, 0.25);
         pass(199, null, 0);
         assertThat(health.shunned()).isEqualTo(Symptom.STEAL);
@@ -55,8 +55,8 @@ class NodeHealthTest {
     }
 
     @Test
-    void oneThatHasCoresToSpareMayLoseThem() {
-        hindrance = 0.02;
+    void oneThatHasTimeToSpareMayLoseIt() {
+        pressure = 0.45;
         pass(100, null, 0.5);
         assertThat(health.shunned()).isNull();
     }
@@ -101,7 +101,7 @@ class NodeHealthTest {
                 peer.tick();
                 peer.heard(loads.getOrDefault(node, BUSY));
             }
-            health.review(now, false, stolen, hindrance, peers);
+            health.review(now, false, stolen, pressure, peers);
         }
     }
 }
