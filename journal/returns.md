@@ -16,7 +16,7 @@ So the slow pace saved little, and the reading is what a leader feels.
 
 | Change | Why | By itself |
 | --- | --- | --- |
-| One step of 64 KB is on its way from each busy loop, and the next leaves when it is acknowledged. Each tick makes that up to twice the writes | The pace had five thresholds, and none of them looked at the link or the follower | Simulated: level in under 4 s after 10 s away, where it took over 20 |
+| One step of 64 KB is on its way from each busy loop, and the next leaves when it is acknowledged. Each tick makes that up to twice the writes | The pace had five thresholds, and none of them looked at the link or the follower | Simulated: two nodes are level in under 4 s after 10 s away, and were not before |
 | A node's own groups come first | They are a fifth of what a leader owes it, and each takes work off that leader | Simulated, 200 ms away: it leads while the others still catch up |
 | A read is sixteen steps, and is sent group by group | Steps that small would otherwise be a message of 3 KB for each group | Not timed |
 | No empty append goes beside each step | Each doubled the messages through MicroRaft | Not timed |
@@ -24,7 +24,7 @@ So the slow pace saved little, and the reading is what a leader feels.
 | A group goes home when it has been level for three heartbeats, and its home has answered for 3 s | It waited 3 s after it was level, and if it was busy, up to 30 s more | The first handover came 3.5 s after the heal, where it was 5.5 |
 | The directory gives back the homes that it shared out | It leaves a group that it has moved alone for five minutes | On one host, a node that had returned led 46 of its 64 groups after 24 s. Now it has all after 5 |
 | The directory looks at once when a node is lost or back | Peers report that together. The report that made a majority came within 400 ms of the last look, and the next one 5 s later | By reading, and in `LeaderPlannerTest` |
-| Under load, the winner of a lost leader's groups passes them to the voters that were to stand first | A cut reaches one survivor last, and that has the longest logs. On machines one won nearly all in one cut of five | Simulated: it leads 17 to 23 of 60 after 1.2 s, where it kept 36 |
+| Under load, the winner of a lost leader's groups passes them to the voters that were to stand first | A cut reaches one survivor last, and that has the longest logs. On machines one won most in several cuts | Simulated: it leads 17 to 23 of 60 after 1.2 s, where it kept 36 |
 | A group is fed at full speed once its entries have waited for 150 ms | That took up to 500 ms, and every idle group counted too | Not timed |
 
 ## On separate machines
@@ -37,6 +37,17 @@ Five of 8 cores in three zones, with two cut off for 20 s, one run each. Steal w
 | `a9e2ad10` | 60,000 | 27, and not by the end | About 50,000 to the end |
 | `fc2f70c3`: steps and order | 52,000, which three did not carry | 5.5, 17 | Under the rate for 11 s |
 | `c682c539`: cheaper reads, and steps of 256 KB for a node's own groups | 30,000. Two machines were half as fast | 3.5, 9 | 22,000 and 21,000 for two seconds, and p99 near 1,000 for seven |
+
+## A second failure
+
+One node was paused for 20 s at 4,000 a second, on one host that was otherwise busy. Then two others were paused, so every group needed it. One run each.
+
+| The two were paused | Worst second's p99 |
+| --- | --- |
+| 1 s after its return | 2,834 ms. Commits were under half for 2 s |
+| 5 s after | 619 ms, where a first failure takes 420 to 750 |
+
+No pace can close that window, since the entries must reach the node before it counts. The window has shrunk from three times the absence to about half of it or less.
 
 ## What failed
 
@@ -53,4 +64,8 @@ Five of 8 cores in three zones, with two cut off for 20 s, one run each. Steal w
 
 ## Left
 
-A leader's load is its messages over its whole report's period, so a group that it has just won looks lighter than it is. The directory may then give that node too much, until the next weighings.
+**The first read of the log.** The first two seconds after a heal are still the worst. The readers then spend up to a core in `pread`, before much is sent, since a node's own groups lie all over what it missed. On one host, 400 MB cost 1.1 s more when they went into memory that had never been used.
+
+**A slow machine leads as much as a fast one,** and with three left it sets the rate. Its busy share over its load is no measure of its speed: a loop with less work takes smaller turns and stays nearly as busy, so a node that was relieved would look slower still. That needs the CPU time of a fixed piece of work in each report, and was not built.
+
+**A group's load** is its messages over its leader's whole period, so one that has just been won looks lighter than it is. The directory may then give that node too much, until the next weighings.
