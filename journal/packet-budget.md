@@ -119,3 +119,5 @@ The slow machine had cut its own packets by two thirds, and its tunnel was no le
 | **The peer tells how far its shortage has stretched its gaps** | A link takes the greater stretch of its two ends, and a write counts that many times against the budget. So a light load is still not held |
 
 That message rides on a write, ten times a second at most, and is believed for half a second. Machines of ten cores or more, and nodes on loopback, never send it.
+
+**It cannot be enough.** With a fixed budget of 2,000 on all 25, the slowest machines were still full, and the cluster carried 19,000. They spent 0.6 of a core on packets, 0.4 on compiling for the whole minute, 0.65 on their loop and API, and lost 0.2 to the host, while they led as much as machines with a core to spare.

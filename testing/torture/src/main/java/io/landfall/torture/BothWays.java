@@ -43,7 +43,7 @@ final class BothWays implements AutoCloseable {
     /// A cell is gathered only on a node with two loops or more.
     static String[] loopsToGather(int nodes) {
         return new String[] {
-            "--loops", Integer.toString(Math.max(2, NodeJvm.onThisMachine(nodes).loops()))
+            "--loops", Integer.toString(Math.max(2, NodeJvm.onThisMachine(nodes).loopsForConvoys()))
         };
     }
 

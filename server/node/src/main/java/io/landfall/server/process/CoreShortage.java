@@ -1,11 +1,11 @@
 package io.landfall.server.process;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.landfall.replication.loop.NettyLoops;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.DoubleConsumer;
-import java.util.function.DoubleSupplier;
 
 /// Says how short of cores the machine or the container is, from 0 to 1. A beat only saves CPU, so the loops take that
 /// share of it. See `journal/beat-when-busy.md`. Packets are thinned out by it too.
@@ -20,16 +20,33 @@ final class CoreShortage {
     /// Reading the machine's load takes a millisecond, which would be much of what a node this idle uses.
     private static final double IDLE_LOAD = 0.05;
 
+    /// The nodes of a cluster on one machine all leave their beats at once, and their callers get more to do too.
+    private static final double WEIGHT_OF_A_SHARED_LOAD = 1.5;
+
+    private double shortage = 1;
+
     private CoreShortage() {}
 
-    /// @param stolenShare of the CPU time that the machine has lately wanted
-    /// @param forBeat is told the shortage of all the cores. Sleeping does not win stolen time back
-    /// @param forPackets is told that of the time which the host has left
-    static void watch(DoubleSupplier stolenShare, DoubleConsumer forBeat, DoubleConsumer forPackets) {
+    /// Sleeping wins no stolen time back, so only the packets count that as used.
+    static void watchOwnMachine(NettyLoops loops, DoubleConsumer forPackets) {
+        CoreShortage ofAll = new CoreShortage();
+        CoreShortage ofTheUnstolen = new CoreShortage();
+        loops.useSpareCores();
+        watch(load -> {
+            loops.setCoreShortage(ofAll.after(load));
+            forPackets.accept(ofTheUnstolen.after(load / (1 - loops.network().stolenShare())));
+        });
+    }
+
+    /// See `journal/one-machine.md`.
+    static void watchSharedMachine(NettyLoops loops) {
+        CoreShortage shared = new CoreShortage();
+        watch(load -> loops.setCoreShortage(shared.after(WEIGHT_OF_A_SHARED_LOAD * load)));
+    }
+
+    private static void watch(DoubleConsumer loads) {
         Thread.ofPlatform().daemon().name("core-watch").start(() -> {
             OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-            double shortage = 1;
-            double withSteal = 1;
             while (true) {
                 long startNanos = System.nanoTime();
                 long usedNanos = system.getProcessCpuTime();
@@ -38,13 +55,14 @@ final class CoreShortage {
                 double own = (double) (system.getProcessCpuTime() - usedNanos)
                         / (System.nanoTime() - startNanos)
                         / system.getAvailableProcessors();
-                double load = own < IDLE_LOAD ? own : Math.max(own, system.getCpuLoad());
-                shortage = next(shortage, load);
-                withSteal = next(withSteal, load / (1 - stolenShare.getAsDouble()));
-                forBeat.accept(shortage);
-                forPackets.accept(withSteal);
+                loads.accept(own < IDLE_LOAD ? own : Math.max(own, system.getCpuLoad()));
             }
         });
+    }
+
+    private double after(double load) {
+        shortage = next(shortage, load);
+        return shortage;
     }
 
     /// It goes halfway, since a beat lowers the load that called for it.
