@@ -48,7 +48,7 @@ At 55,000 one machine was slow for twelve seconds, whatever the variant. That ma
 ## The rule
 
 Loops that are too busy for [one thread](light-load.md) run free, as a convoy's leader's do, unless the machine is [short of cores](beat-when-busy.md) by half or more. Then they keep to [the cycle](one-cycle.md), which saves CPU.
-They also run free while a loop is heavy or turns are long. That replaces the cycles in which the workers took every turn, and the sockets' thread waited for them.
+They also run free while a loop is heavy or turns are long, where the sockets' thread used to wait for the workers. All this is only for a node with a machine of its own, and [not on loopback](one-machine.md#what-failed).
 
 Two threads did as well as four for less CPU, but four loops on two threads have half the ceiling, and choosing between them takes [the controller that was just deleted](free-workers.md).
 

@@ -27,3 +27,16 @@ A quiet 32-core EPYC with its data in memory, one run for each count of loops. [
 - On loopback the beat follows the machine's load, which counts half as much again. So it begins at 40% of the cores and is whole from 57%, well below where that run collapsed.
 - Loops there do not run free for the sake of spare cores: 1.3 ms cost eight cores.
 - A node with three loops or fewer has no cores to spare, and keeps its beat.
+
+## What failed
+
+At first loops ran free on loopback too, whenever one was heavy or turns were long. That let us delete the cycles in which the workers take every turn. On a 32-core machine with its data on disk, one run each:
+
+| | 30,000: p50, p99 | 60,000 | CPU for a booking at 60,000, µs | Steal |
+| --- | --- | --- | --- | --- |
+| 16 loops and the whole beat | 27, 99 | **Collapsed,** and shed 397,129 | 394 | 0.9 |
+| 8 loops and the whole beat | | 32, 132 | 291 | 0.3 |
+| 8 loops and the rule above | | **Collapsed,** and shed 15,820 | 391 | 0.2 |
+| 4 loops and the rule above | 14, 27 | 28, 69 | 319 | 0.05 |
+
+The likely cause is that it fed itself. On a shared machine turns grow long because cores are short. Free loops then took a turn for each sync and each message from another loop, which made cores shorter still. So those cycles are back on loopback.

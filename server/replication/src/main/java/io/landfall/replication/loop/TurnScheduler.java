@@ -21,13 +21,14 @@ import org.jspecify.annotations.Nullable;
 ///
 /// The sockets' thread goes through a *cycle*. It reads the sockets, gives a turn to each loop that has work, writes
 /// once to each peer, and sleeps out the rest of the beat. If the turns would take too long for one thread, it wakes
-/// *workers*. Each thread takes whichever turn is left, so a worker that is slow to wake delays nothing, and cycles go
-/// on without the turns that are late.
+/// *workers*. Each thread takes whichever turn is left, so a worker that is slow to wake delays nothing. Once turns are
+/// long, the workers take them all, and cycles go on without those that are late.
 ///
 /// That saves CPU, but a message waits for a cycle and then for the other loops' turns. So at times the loops
 /// [run free][LoopLoad#runsFree]: one that asks for a turn is offered at once to its own worker, and cycles only serve
-/// the sockets and the timers. They may change between the two ways at any moment, because a cycle leaves no turn
-/// offered, and a worker may always take its own loop's. See `journal/free-loops.md`.
+/// the sockets and the timers. No turn is stranded when they begin to. Setting the pace starts a cycle, which wakes the
+/// workers for whatever was offered before, and a node that uses spare cores ends each cycle with nothing offered. See
+/// `journal/free-loops.md`.
 ///
 /// Invariant: a loop that has asked for a turn is in exactly one of [#due], [#offered] and a thread's hands.
 final class TurnScheduler {
@@ -147,7 +148,8 @@ final class TurnScheduler {
         if (loop.index() == NettyLoop.NO_INDEX) {
             isNetworkDue = true;
         } else if (load.runsFree()) {
-            offerToOwnWorkers(1L << loop.index());
+            offered.addAndGet(1L << loop.index());
+            wakeOnlyOwnWorkers(1L << loop.index());
             return;
         } else {
             due.addAndGet(1L << loop.index());
@@ -199,7 +201,7 @@ final class TurnScheduler {
         long beatEndNanos = restedNanos + (isFree ? beat / 2 : beat) - LEAST_SLEEP_NANOS;
         long turns = due.getAndSet(0);
         if (isFree) {
-            offerToOwnWorkers(turns);
+            wakeOnlyOwnWorkers(offered.addAndGet(turns));
         } else if (turns != 0) {
             runTurns(turns, load.threadsForCycle(beat, now), beatEndNanos);
         }
@@ -213,10 +215,19 @@ final class TurnScheduler {
     }
 
     private void runTurns(long turns, int threads, long beatEndNanos) {
-        threadsAtWork = Math.min(threads, loops.size());
+        boolean takesPart = !load.hasCyclesOfWorkers();
+        boolean hasAWorkerEach = !takesPart && load.hasHeavyLoop();
+        threadsAtWork = hasAWorkerEach ? loops.size() : Math.min(threads, loops.size());
         awaited.set(turns);
-        wakeIdleWorkers(Math.min(threads, Long.bitCount(offered.addAndGet(turns))) - 1);
-        takeTurns(0, () -> ALL_LOOPS, 0);
+        long waiting = offered.addAndGet(turns);
+        if (hasAWorkerEach) {
+            wakeOwnWorkers(waiting);
+        } else {
+            wakeIdleWorkers(Math.min(threads, Long.bitCount(waiting)) - (takesPart ? 1 : 0));
+        }
+        if (takesPart) {
+            takeTurns(0, () -> ALL_LOOPS, 0);
+        }
         if (awaited.get() != 0) {
             awaitTurns(beatEndNanos);
         }
@@ -228,13 +239,25 @@ final class TurnScheduler {
         }
     }
 
-    private void offerToOwnWorkers(long turns) {
-        offered.addAndGet(turns);
+    /// A loop's own worker is the one that looks at it first. If that has taken another's turn, any will do.
+    private void wakeOwnWorkers(long turns) {
         for (long left = turns; left != 0; left &= left - 1) {
-            var _ = workers.get(Math.floorMod(Long.numberOfTrailingZeros(left) - 1, workers.size()))
-                    .wakeIfIdle();
+            if (!workerOfLowest(left).wakeIfIdle()) {
+                wakeIdleWorkers(workers.size());
+                return;
+            }
+        }
+    }
+
+    private void wakeOnlyOwnWorkers(long turns) {
+        for (long left = turns; left != 0; left &= left - 1) {
+            var _ = workerOfLowest(left).wakeIfIdle();
         }
         wakeIdleWorkers(Long.bitCount(turns & deserted.get()));
+    }
+
+    private Worker workerOfLowest(long turns) {
+        return workers.get(Math.floorMod(Long.numberOfTrailingZeros(turns) - 1, workers.size()));
     }
 
     /// Each thread looks from its own place on, so that a loop tends to stay with the cache that has its data.
@@ -286,6 +309,8 @@ final class TurnScheduler {
         }
         sleeper = null;
         awaited.set(0);
+        // These wait behind a long turn, and no further cycle may come.
+        wakeIdleWorkers(Long.bitCount(offered.get()));
     }
 
     /// It is deaf to its sockets meanwhile, so that the next cycle has many messages.
