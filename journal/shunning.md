@@ -1,5 +1,7 @@
 # Peers judge a node
 
+Probes have since got [a thread of their own](busy-is-not-sick.md).
+
 **The problem.** Every booking needs several leaders, so the worst node sets everybody's wait. One node that sent 100 ms late took p50 from 22 to 217 ms for as long as that lasted, and a frozen one stopped bookings for 1.6 to 1.9 s.
 Only disks were watched: by two detectors, two rules in the leader, and two messages for each group.
 
