@@ -22,3 +22,8 @@ Do 25 small machines now carry the peak from their ramp on, and are collections 
 
 **The questions,** for the same two shapes. Does the rate of 25 small machines still swing, now that an overload's excess stays in the client, and how much of their trouble is the optimising compiler?
 What do a lost zone, and a second failure while a node catches up, now cost five large ones at 30,000 a second?
+
+## Workloads that nobody tuned to
+
+**The question.** Do 20 newly drawn workloads and `shippers` recover from a cold start near their ceiling, and hold most of it at three times the rate?
+On one machine the benchmark takes the nodes' cores just when it overloads them, so it cannot tell. Seven clusters of five 4-core machines, each with one generator, take three workloads each.
