@@ -47,6 +47,24 @@ With 0.08 cold rows no gain could be told from the noise. Five calm nodes took 2
 
 **Entries for a returning node.** The log's threads decode them, and the loop then went over them twice, to collect them and to add up their sizes. Each was a cache miss. Those passes took 5% of a survivor's loops in one profile, and 0.3% in the next, once they had moved to the log's threads. The ceiling was not timed.
 
+## Six loops on eight cores
+
+The question for five machines of 8 cores was whether more loops give three survivors room, and what that costs when all is well. Two nodes were cut off for 20 s. Each row is one run, each pair is on the same machines, and steal was under 0.02 cores. Waits are in ms.
+
+| Offered a second | Loops | Calm p50 | p50 with three left, once settled | Shed |
+| --- | --- | --- | --- | --- |
+| 52,000 | Four, pinned | 28 to 37 | 64 to 96 | 127,140 |
+| | Six, not pinned | 28 to 39 | 30 to 48 | 2,586 |
+| 36,000, with a slow survivor | Four, pinned | 22 to 26 | 170 to 400 | 44,774 |
+| | Six, not pinned | 23 to 38 | 32 to 76 | 694 |
+| 30,000, on a later build | Four, pinned | 24 to 28 | 26 to 34 | 141 |
+| | [Six, pinned, with the other threads free](experiments/full-loops/six-pinned-loops.patch) | 27 to 32 | 26 to 39 | 1,254 |
+
+We first guessed that the gain came from not pinning, which lets the other threads use the loops' idle time. Four loops with `--share-cores` shed more than pinned ones, so it is the count.
+We then guessed that pinning six would remove their calm price. It did not.
+
+**Four stay.** Six carry more once three machines are past their ceiling. But at the stated peak four carry the cut, and six add about 4 ms to every calm booking.
+
 ## What did not
 
 | Idea | Result |
