@@ -91,3 +91,7 @@ With nodes on three cores, a tester's overload left at most 4 s between cuts. It
 - On loopback a node always counts as short of cores. If a busy host keeps its calls over 120 ms for seconds, its pool falls to 24, where the old allowance stopped at 256.
 - An overload can still get a node shunned for being late.
 - `CatchUpThrottle` is as it was.
+
+## Since
+
+The pool's floor, its aim and the lapse of credits [have been replaced](credit-bound.md).

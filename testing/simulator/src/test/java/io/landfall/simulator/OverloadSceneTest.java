@@ -269,6 +269,26 @@ class OverloadSceneTest {
         return modest.slowestInAHundredSince(sinceNanos + 3 * SECOND);
     }
 
+    /// The nodes start slow, and at once meet all who have waited for them, who each call again when they are refused.
+    @ParameterizedTest
+    @EnumSource
+    void aBacklogDoesNotFloodNodesThatHaveAllRestarted(Kind kind) {
+        start();
+        scene.cluster.members().forEach(host -> host.machine.chargeForMessages(MESSAGE.multipliedBy(2)));
+        Traffic traffic = new Traffic("app", kind, () -> anyThreeOf(COLLECTIONS));
+        Ceiling ceiling = ceilingOf(traffic);
+        scene.cluster.members().forEach(host -> host.machine.crash());
+        scene.cluster.members().forEach(Host::start);
+        assertThat(scene.world.runUntil(() -> scene.cluster.running().size() == 5, Simulation.PATIENCE))
+                .isTrue();
+
+        IntStream.range(0, 10_000).forEach(_ -> traffic.keepBookingUntil(now() + 20 * SECOND));
+        scene.pass(20);
+        // A caller that claims to have begun gets twice the pool, which is ten seconds of work for these.
+        double least = kind == Kind.CLAIMS_TO_HAVE_BEGUN ? 0.1 : 0.5;
+        assertThat(traffic.commitsPerSecond(14)).isGreaterThan(least * ceiling.perSecond);
+    }
+
     @Test
     void anIdleNodeRefusesNoneOfThousandsOfLongPolls() {
         scene = new Scene(Plans.idle(5, COLLECTIONS));

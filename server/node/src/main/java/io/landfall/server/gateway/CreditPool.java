@@ -17,7 +17,10 @@ final class CreditPool {
     /// leaves of it, and at least half.
     static final long LATE_NANOS = MILLISECONDS.toNanos(250);
 
-    /// Under this delay it may double in one review. A longer one may be the start of a long queue.
+    private static final long CROWDED_AIM_NANOS = MILLISECONDS.toNanos(80);
+
+    /// Under this delay it may double in one review, unless it has just been cut. A longer one may be the start of a
+    /// long queue.
     private static final double PROMPT_NANOS = MILLISECONDS.toNanos(30);
 
     private static final double CAREFUL_GROWTH = 1.0 / 8;
@@ -93,6 +96,9 @@ final class CreditPool {
     private long leaseNanos = SHORTEST_LEASE_NANOS;
     private long baselineNanos;
 
+    private long cutNanos;
+    private long crowdedNanos;
+
     /// When the newest call started that was answered promptly.
     private long overtakenNanos;
 
@@ -112,6 +118,8 @@ final class CreditPool {
         size = Math.min(mostSize, FIRST_SIZE);
         reviewedNanos = nowNanos;
         overtakenNanos = nowNanos - 1;
+        cutNanos = nowNanos - SILENCE_NANOS;
+        crowdedNanos = cutNanos;
     }
 
     /// For how many whole transactions it has room. Each takes a loan as well as a credit. Overdue calls are left out,
@@ -142,6 +150,11 @@ final class CreditPool {
     boolean hasReserve() {
         return reserve.credits() < Math.min(mostSize, Math.max(size, FIRST_SIZE))
                 || reserve.credits() - reserve.overdue() < Math.min(size, PROBES);
+    }
+
+    /// A modest tenant passes the door beside a flood, but not the queue inside. So that is kept short for a while.
+    void noteCrowding(long nowNanos) {
+        crowdedNanos = nowNanos;
     }
 
     /// Whether it holds too little to be the cause of a delay.
@@ -202,35 +215,47 @@ final class CreditPool {
         // A commit crosses several times as many queues as a read, and many reads would hide its delay.
         Samples slower = commits.count > 0 && commits.delayNanos() >= reads.delayNanos() ? commits : reads;
         if (slower.count > 0) {
-            next = sizeAfter(slower.delayNanos());
+            double load = slower.delayNanos() / aimNanos;
             long usualNanos = slower.timesNanos / slower.count;
+            next = load > 1 ? cut(load, usualNanos, nowNanos) : grown(slower.delayNanos(), nowNanos);
             leaseNanos = Math.clamp(USUAL_CALLS_PER_LEASE * usualNanos, leaseNanos, LONGEST_LEASE_NANOS);
             baselineNanos = slower.baselinesNanos / slower.count;
         } else if (peak == 0) {
             next = first;
             leaseNanos = SHORTEST_LEASE_NANOS;
         } else if (leases.isAnyOverdueSince(nowNanos - SILENCE_NANOS)) {
-            next = 2 * leases.overdue() >= size ? sizeAfter(MOST_LOAD * aimNanos) : size;
+            next = 2 * leases.overdue() >= size ? cut(MOST_LOAD, SILENCE_NANOS, nowNanos) : size;
         } else {
             next = Math.max(size, Math.min(first, size * (1 + CAREFUL_GROWTH)));
         }
         double needed = Math.max(first, HEADROOM * peak);
         hasSlack = next >= needed;
         size = (int) Math.min(mostSize, Math.max(Math.min(next, needed), LEAST_SIZE + lent()));
-        aimNanos = (LATE_NANOS - Math.min(baselineNanos, LATE_NANOS / 2))
-                * Math.min(1, Math.sqrt((double) AMPLE_SIZE / size));
+        long mostAimNanos = nowNanos - crowdedNanos < SILENCE_NANOS
+                ? CROWDED_AIM_NANOS
+                : Math.max(LATE_NANOS - baselineNanos, LATE_NANOS / 2);
+        aimNanos = mostAimNanos * Math.min(1, Math.sqrt((double) AMPLE_SIZE / size));
         reviewedNanos = nowNanos;
         peak = used();
         reads = new Samples();
         commits = new Samples();
     }
 
-    private double sizeAfter(double delayNanos) {
-        double load = delayNanos / aimNanos;
-        if (load > 1) {
-            return Math.min(size, peak) * (1 - (load - 1) / 4);
+    /// Calls that began before the last cut say nothing of its effect. Cutting for each of them would take the pool to
+    /// its least size after every stall.
+    ///
+    /// @param load their mean delay, in aims
+    private double cut(double load, long tookNanos, long nowNanos) {
+        if (nowNanos - cutNanos < Math.min(tookNanos, SILENCE_NANOS / 2)) {
+            return size;
         }
-        double promptness = Math.max(0, 1 - delayNanos / PROMPT_NANOS);
+        cutNanos = nowNanos;
+        return Math.min(size, peak) / load;
+    }
+
+    private double grown(double delayNanos, long nowNanos) {
+        double load = delayNanos / aimNanos;
+        double promptness = nowNanos - cutNanos < SILENCE_NANOS ? 0 : Math.max(0, 1 - delayNanos / PROMPT_NANOS);
         double growth = Math.max(promptness * promptness, (1 - load) * CAREFUL_GROWTH);
         return size + Math.min(1 + size * growth, GROWTH_PER_SAMPLE * (reads.count + commits.count));
     }

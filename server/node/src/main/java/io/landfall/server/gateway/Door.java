@@ -191,6 +191,11 @@ public final class Door {
         }
         shares.asked(entrant.client, entrant.credits);
         entrant.isModest = shares.isModest(entrant.client);
+        if (entrant.isModest && waiting.size() > offered) {
+            for (int number : entrant.cells) {
+                cell(number, nowNanos).pool.noteCrowding(nowNanos);
+            }
+        }
         entrant.goesFirst = entrant.work == Work.BEGUN || entrant.isModest || shares.isPassedOver(entrant.client);
         if (startOrQueue(entrant, nowNanos)) {
             return true;

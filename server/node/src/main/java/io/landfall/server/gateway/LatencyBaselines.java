@@ -1,5 +1,7 @@
 package io.landfall.server.gateway;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.Arrays;
 
 /// How long one kind of call takes when nothing queues, by the node that leads its group. What a call takes beyond
@@ -17,6 +19,9 @@ final class LatencyBaselines {
     /// Half a millisecond in each second.
     private static final int NANOS_PER_DRIFT = 2_000;
 
+    /// A longer first call has more likely met a cold node or a queue than a long way. A long way is learned later.
+    private static final long LONGEST_FIRST_NANOS = MILLISECONDS.toNanos(400);
+
     /// Each is stored less the drift at its time.
     private long[] byNode = new long[0];
 
@@ -32,9 +37,9 @@ final class LatencyBaselines {
         return baseline;
     }
 
-    /// The first call to a node is its own baseline.
+    /// The first call to a node is its own baseline, unless that is very long.
     long of(int node, long tookNanos, long nowNanos) {
-        return node >= byNode.length || byNode[node] == UNKNOWN ? tookNanos : byNode[node] + nowNanos / NANOS_PER_DRIFT;
+        return node >= byNode.length || byNode[node] == UNKNOWN ? Math.min(tookNanos, LONGEST_FIRST_NANOS) : byNode[node] + nowNanos / NANOS_PER_DRIFT;
     }
 
     /// The other must have observed a call to the node.

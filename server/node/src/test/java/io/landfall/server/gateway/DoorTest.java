@@ -372,7 +372,7 @@ class DoorTest {
         }
         assertThat(started(lost.subList(4_000, 9_000))).as("in 5 s").isLessThan(FIRST);
 
-        offer(10_000, 2, () -> 10 * MS);
+        offer(10_000, 3, () -> 10 * MS);
         assertThat(offer(10_000, 1, () -> 10 * MS)).allMatch(call -> call.started && call.waitedNanos() == 0);
     }
 
@@ -452,6 +452,32 @@ class DoorTest {
                 .summaryStatistics();
         assertThat(delays.getMin()).isGreaterThan(30);
         assertThat(delays.getMax()).isLessThan(NANOSECONDS.toMillis(CreditPool.LATE_NANOS) + 10);
+    }
+
+    @Test
+    void besideAModestTenantItIsKeptShorter() {
+        List<Caller> modest = new ArrayList<>();
+        for (int tenth = 0; tenth < 200; tenth++) {
+            for (int i = 0; i < 300; i++) {
+                var _ = new Caller(GREEDY, OWN, Work.NEW, 0, 10_000, call -> call.commitAfter(serve(1_000), 0));
+                passNanos(MS / 3);
+            }
+            modest.add(new Caller(MODEST, OWN, Work.NEW, 0, 10_000, call -> call.commitAfter(serve(1_000), 0)));
+        }
+        pass(2_000);
+        assertThat(modest.subList(50, 200)).allMatch(call -> call.delayMillis >= 0 && call.delayMillis < 150);
+    }
+
+    /// Calls take 100 ms. Those that a stall has held up end over the next second and a half.
+    @Test
+    void oneStallDoesNotTakeThePoolToItsLeastSize() {
+        offer(5_000, 5, () -> 100 * MS);
+        long stalledNanos = nowNanos;
+        Random random = new Random(1);
+        List<Caller> calls = offer(
+                5_000, 4, () -> 100 * MS + (nowNanos - stalledNanos < 300 * MS ? random.nextLong(1_500 * MS) : 0));
+        pass(1_000);
+        assertThat(started(calls)).as("of 20,000").isGreaterThan(19_000);
     }
 
     @Test
