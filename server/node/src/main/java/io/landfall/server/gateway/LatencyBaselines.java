@@ -39,7 +39,9 @@ final class LatencyBaselines {
 
     /// The first call to a node is its own baseline, unless that is very long.
     long of(int node, long tookNanos, long nowNanos) {
-        return node >= byNode.length || byNode[node] == UNKNOWN ? Math.min(tookNanos, LONGEST_FIRST_NANOS) : byNode[node] + nowNanos / NANOS_PER_DRIFT;
+        return node >= byNode.length || byNode[node] == UNKNOWN
+                ? Math.min(tookNanos, LONGEST_FIRST_NANOS)
+                : byNode[node] + nowNanos / NANOS_PER_DRIFT;
     }
 
     /// The other must have observed a call to the node.
