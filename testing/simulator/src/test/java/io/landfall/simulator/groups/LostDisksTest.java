@@ -332,7 +332,10 @@ class LostDisksTest {
 
     private void awaitOneWrite() {
         long before = cluster.truth(0).acknowledged();
+        cluster.writesOnce = true;
         cluster.world.runUntil(() -> cluster.truth(0).acknowledged() > before, A_WHILE);
+        assertThat(cluster.truth(0).last()).as("the scene").isEqualTo(before + 1);
+        cluster.loaded = true;
     }
 
     /// Nodes 0, 1 and 4 take the writes. The first two come back with older disks, and the order names the third.
