@@ -37,6 +37,9 @@ Five of 8 cores in three zones, with two cut off for 20 s, one run each. Steal w
 | `a9e2ad10` | 60,000 | 27, and not by the end | About 50,000 to the end |
 | `fc2f70c3`: steps and order | 52,000, which three did not carry | 5.5, 17 | Under the rate for 11 s |
 | `c682c539`: cheaper reads, and steps of 256 KB for a node's own groups | 30,000. Two machines were half as fast | 3.5, 9 | 22,000 and 21,000 for two seconds, and p99 near 1,000 for seven |
+| `7c0a8c43`: the usual steps for all | 30,000 | 4, 12. One node got back only 30 of its 65 | No second under 26,000, and p99 under 100 after 9 s |
+
+In that last run the cut itself shed 141 bookings, and p99 was over 250 for 6 s. The aims are none, and 3 s.
 
 ## A second failure
 
@@ -46,6 +49,8 @@ One node was paused for 20 s at 4,000 a second, on one host that was otherwise b
 | --- | --- |
 | 1 s after its return | 2,834 ms. Commits were under half for 2 s |
 | 5 s after | 619 ms, where a first failure takes 420 to 750 |
+
+On machines at 30,000 a second, with `7c0a8c43`, one node was paused for 12 s and two were cut off 4 s after its return. **Nothing committed for 4 s, which is no better than before.** We did not find out where those seconds went.
 
 No pace can close that window, since the entries must reach the node before it counts. The window has shrunk from three times the absence to about half of it or less.
 
@@ -67,5 +72,7 @@ No pace can close that window, since the entries must reach the node before it c
 **The first read of the log.** The first two seconds after a heal are still the worst. The readers then spend up to a core in `pread`, before much is sent, since a node's own groups lie all over what it missed. On one host, 400 MB cost 1.1 s more when they went into memory that had never been used.
 
 **A slow machine leads as much as a fast one,** and with three left it sets the rate. Its busy share over its load is no measure of its speed: a loop with less work takes smaller turns and stays nearly as busy, so a node that was relieved would look slower still. That needs the CPU time of a fixed piece of work in each report, and was not built.
+
+**Homes are given back only within one term of the directory,** and only once the node has reported. The directory itself goes home after 3 s. We take it that a lost report is why one node got back half of its groups in the last run. The weighings made up for it from 25 s on.
 
 **A group's load** is its messages over its leader's whole period, so one that has just been won looks lighter than it is. The directory may then give that node too much, until the next weighings.
