@@ -38,9 +38,11 @@ Offered 30,000 bookings a second, with no fault. Each row is one run unless it s
 | Before | 20 | 10 | 3 times | Not logged |
 | With the thread | 0 | 2 | Once | 22, of up to 264 ms |
 | Also with half the heap touched | 0 | 2 | Never | 0 |
-| Also without the needless resends, three runs | 0 | 0 | Once | Not logged |
+| Also without the needless resends, five runs | 0 | 0 | Once | Not logged |
 
-**None of the later runs carried the rate.** There the slowest machine sets the pace, with no move of a leader. The first run's hosts were faster, and carried it in the end.
+**Only one of the later runs carried the rate, from its 31st second.** The others swung with no shunning. The first run's hosts were faster, and carried it in the end.
+
+On five machines, a zone that was cut off was found silent as soon as ever: 0.97 to 1.00 s before its nodes' own timeout of 1.25 s, in four runs before and six after.
 
 ## A machine that loses its CPU
 
@@ -57,7 +59,7 @@ So a node now measures the cause: steal, and the time that other programs run on
 | No peer is shunned, away or idle beside busy ones | It still carries most of its share, so three or fewer would do no better. [Shunning by steal](unequal-machines.md) once took two nodes from most cells |
 | All that lasts for 1.5 s | Nodes on one host notice a common loss at different moments |
 
-With 12 busy programs on its core, the node was then shunned, and the median was 22 to 33 ms. That run had an earlier and lower limit for the loops' time. **The rule has not been timed on a machine that is near its limit, nor with real steal.**
+With 4 and then 12 busy programs on its core, the node was then shunned once, and the median stayed at 23 to 31 ms. **The rule has not been timed on a machine that is near its limit, nor with real steal.**
 
 ## What it costs
 
@@ -69,6 +71,7 @@ With 12 busy programs on its core, the node was then shunned, and the median was
 
 ## Left
 
+- **The tests still need `--steady-leaders`.** Six of their classes passed twice without it, on three cores of a busy host. But in the run whose logs we read, one node was given up as silent and another was shunned as late.
 - A collection or a host that stops a whole process for 250 ms still costs it its leaders. Nothing tells that from a freeze.
 - Of two machines that lose their CPU alike, at most one steps back, unless they are so starved that even their probes are late.
 - A machine that is only slower than its peers is never shunned. That is the directory's business.
