@@ -27,3 +27,5 @@ What do a lost zone, and a second failure while a node catches up, now cost five
 
 **The question.** Do 20 newly drawn workloads and `shippers` recover from a cold start near their ceiling, and hold most of it at three times the rate?
 On one machine the benchmark takes the nodes' cores just when it overloads them, so it cannot tell. Seven clusters of five 4-core machines, each with one generator, take three workloads each.
+
+**The question that followed.** Three of the first seven committed less in the overload than with `3d387ffe`. Which change lost that?
