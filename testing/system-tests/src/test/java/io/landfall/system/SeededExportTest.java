@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -46,6 +47,10 @@ class SeededExportTest {
 
     /// A pause just before the kill may end the convoy, and the nodes then hold nothing.
     private static final int MOST_STOPS = 5;
+
+    /// A cell spreads its leaders while too little of its load fuses. It then rests for one minute, and the second
+    /// time for two. The drops and erasures may last long enough for both.
+    private static final Duration TO_GATHER_AGAIN = Duration.ofMinutes(2).plus(Await.LIMIT);
 
     private static final String SECRET = "a secret of customer 17";
     private static final List<String> COLLECTIONS =
@@ -175,7 +180,7 @@ class SeededExportTest {
         CaughtUp.await(old);
         try (Writing load = new Writing()) {
             long before = fused();
-            Await.until("transactions are fused", () -> {
+            Await.until("transactions are fused", TO_GATHER_AGAIN, () -> {
                 targets = ledWithTheShard();
                 return fused() > before + 200;
             });
