@@ -84,6 +84,10 @@ final class CreditPool {
     private final Leases leases = new Leases();
     private final Leases loans = new Leases();
 
+    /// What was taken within the shortest lease. The probes may always start that often, or a cell whose logs are slow
+    /// would take a few calls in each long lease, and refuse a trickle that is no load for it.
+    private final Leases starts = new Leases();
+
     /// For modest tenants, when the pool has no room. They are counted apart, so that neither shuts the other out.
     private final Leases reserve = new Leases();
 
@@ -140,7 +144,8 @@ final class CreditPool {
     }
 
     boolean hasRoom(boolean goesFirst) {
-        return used() < (goesFirst ? OVERDRAFT * size : size) || used() - leases.overdue() < Math.min(size, PROBES);
+        return used() < (goesFirst ? OVERDRAFT * size : size)
+                || Math.min(used() - leases.overdue(), starts.credits()) < Math.min(size, PROBES);
     }
 
     private int used() {
@@ -164,7 +169,9 @@ final class CreditPool {
 
     /// Takes them from the reserve if even the overdraft is full.
     Leases.Batch take(int credits, long nowNanos) {
-        return take(credits, hasRoom(true) ? leases : reserve, nowNanos);
+        Leases from = hasRoom(true) ? leases : reserve;
+        var _ = starts.take(credits, nowNanos);
+        return take(credits, from, nowNanos);
     }
 
     /// @param loan whether they stay in use for [#LOAN_NANOS]
@@ -196,6 +203,7 @@ final class CreditPool {
 
     void advance(long nowNanos) {
         loans.advance(nowNanos - LOAN_NANOS, nowNanos);
+        starts.advance(nowNanos - SHORTEST_LEASE_NANOS, nowNanos);
         leases.advance(nowNanos - leaseNanos, overtakenNanos);
         reserve.advance(nowNanos - leaseNanos, overtakenNanos);
         // A distant cell is given a round trip to show the effect of each change.
