@@ -18,7 +18,7 @@ import java.util.TreeMap;
 final class EqualSaves implements World.StoreWatcher {
     private static final byte[] MARKS_ROW = "convoys".getBytes(UTF_8);
     private static final byte OPEN_TICKET = 'o';
-    private static final List<String> COMPARED = List.of("held", "convoy rosters", "revision", "partials");
+    private static final List<String> COMPARED = List.of("convoy rosters", "revision", "partials");
 
     private record Point(int group, String applied, String marks) {}
 
@@ -42,10 +42,22 @@ final class EqualSaves implements World.StoreWatcher {
             }
             return true;
         });
+        // Members learn of a new cluster version apart, and may then cut the same bytes into other rows.
+        state.put("held", heldIn(saved));
         Map<String, String> first = states.putIfAbsent(point, state);
         if (first != null && !first.equals(state)) {
             throw new AssertionError("two members differ at equal marks: " + point + " has " + first + " and " + state);
         }
+    }
+
+    private static String heldIn(Store.View saved) {
+        StringBuilder all = new StringBuilder();
+        String name = "held";
+        for (int next = 1; saved.get(Store.Table.STATE, name.getBytes(UTF_8)) instanceof byte[] row; next++) {
+            all.append(hex(row));
+            name = "held " + next;
+        }
+        return all.toString();
     }
 
     private static String hex(byte[] bytes) {

@@ -6,7 +6,6 @@ import io.landfall.core.model.BlockHeader;
 import io.landfall.core.model.ConvoyId;
 import io.landfall.core.model.ConvoyReport;
 import io.landfall.core.model.Roster;
-import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
 import java.util.ArrayDeque;
@@ -23,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 /// Invariant: the replica has applied a prefix of the decisions that will count, so nothing is ever undone. The first
 /// held piece is a share beyond the mark of the last convoy that the group joined, and that convoy has no end here.
 final class HeldEntries {
-    private static final Bytes ROW = Bytes.of("held");
-
     /// Carries out decisions, which are final.
     interface Target {
         /// @param endsEntry whether they are the last of an entry that has any
@@ -48,16 +45,15 @@ final class HeldEntries {
     private final Target target;
     private final ConvoyRecords records;
     private final ArrayDeque<Piece> held = new ArrayDeque<>(0);
+    private final HeldRows rows = new HeldRows();
     private boolean heldChanged;
-    private boolean rowExists;
 
     HeldEntries(GroupRows.View saved, Target target) {
         this.target = target;
         records = new ConvoyRecords(saved);
-        byte[] row = records.current() == null ? null : saved.get(GroupRows.Table.STATE, ROW.array());
-        if (row != null) {
-            held.addAll(new Decoder(row).list(Piece::read));
-            rowExists = true;
+        byte[] pieces = records.current() == null ? new byte[0] : rows.read(saved);
+        if (pieces.length > 0) {
+            held.addAll(new Decoder(pieces).list(Piece::read));
         }
     }
 
@@ -235,17 +231,15 @@ final class HeldEntries {
         return heldChanged || records.hasUnsaved();
     }
 
-    /// The row is deleted once nothing is held, so it keeps no value that an erasure would miss.
-    Consumer<GroupRows.Writer> takeUnsaved() {
+    /// @param rowBytes the most that one row takes
+    Consumer<GroupRows.Writer> takeUnsaved(int rowBytes) {
         Consumer<GroupRows.Writer> writes = records.takeUnsaved();
-        if (heldChanged && !held.isEmpty()) {
-            List<Piece> pieces = List.copyOf(held);
-            writes = writes.andThen(
-                    rows -> rows.put(GroupRows.Table.STATE, ROW.array(), new Encoder().list(pieces, Piece::write)));
-        } else if (heldChanged && rowExists) {
-            writes = writes.andThen(rows -> rows.delete(GroupRows.Table.STATE, ROW.array()));
+        if (heldChanged) {
+            byte[] pieces = held.isEmpty()
+                    ? new byte[0]
+                    : new Encoder().list(List.copyOf(held), Piece::write).toArray();
+            writes = writes.andThen(rows.replace(pieces, rowBytes));
         }
-        rowExists = !held.isEmpty();
         heldChanged = false;
         return writes;
     }

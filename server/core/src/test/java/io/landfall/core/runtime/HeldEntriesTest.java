@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 class HeldEntriesTest {
     private static final int GROUP = 5;
     private static final int TERM = 3;
+    private static final int ROW_BYTES = 100;
     private static final Roster FIRST = roster(1);
     private static final Roster SECOND = roster(2);
 
@@ -147,6 +148,26 @@ class HeldEntriesTest {
     }
 
     @Test
+    void noRowOutgrowsACopyHoweverMuchIsHeld() {
+        held.apply(ConvoyEntry.join(FIRST));
+        held.apply(shares(0, "", 1, "A".repeat(2_000), 2, "B".repeat(150)));
+        reload();
+        assertThat(rowNames())
+                .hasSizeGreaterThan(20)
+                .allSatisfy(name ->
+                        assertThat(rows.get(GroupRows.Table.STATE, plain(name))).hasSizeLessThanOrEqualTo(ROW_BYTES));
+
+        held.apply(ConvoyEntry.mark(1));
+        reload();
+        assertThat(rowNames()).containsExactly("convoy rosters", "convoys", "held", "held 1");
+
+        held.apply(ConvoyEntry.end(FIRST.id(), 2));
+        reload();
+        assertThat(applied).hasToString("A".repeat(2_000) + "B".repeat(150));
+        assertThat(rowNames()).containsExactly("convoy rosters", "convoys");
+    }
+
+    @Test
     void aGroupInNoConvoySavesNothing() {
         held.apply(plain("a"));
 
@@ -180,7 +201,7 @@ class HeldEntriesTest {
     }
 
     private void reload() {
-        held.takeUnsaved().accept(rows);
+        held.takeUnsaved(ROW_BYTES).accept(rows);
         held = load();
     }
 
