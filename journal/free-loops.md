@@ -48,7 +48,7 @@ At 55,000 one machine was slow for twelve seconds, whatever the variant. That ma
 ## The rule
 
 Loops that are too busy for [one thread](light-load.md) run free, as a convoy's leader's do, unless the machine is [short of cores](beat-when-busy.md) by half or more. Then they keep to [the cycle](one-cycle.md), which saves CPU.
-They also run free while a loop is heavy or turns are long, where the sockets' thread used to wait for the workers. All this is only for a node with a machine of its own, and [not on loopback](one-machine.md#what-failed).
+They also run free while a loop is heavy or turns are long, where the sockets' thread used to wait for the workers. All this is only for a node with eight cores or more of its own, and [not on loopback](one-machine.md#what-failed).
 
 Two threads did as well as four for less CPU, but four loops on two threads have half the ceiling, and choosing between them takes [the controller that was just deleted](free-workers.md).
 
@@ -59,6 +59,7 @@ A free loop takes three times as many turns, and the trials put each further one
 - **Acknowledging from the log's thread** gained nothing, for the second time.
 - **Spinning** made the median worse, and took 1.7 cores.
 - **Free loops on crowded cores are far worse than one thread.** Five nodes of four loops on nine cores, at 5,000 a second, had a median of 26 ms against 9. So a light node stays on one thread.
+- **Free loops on machines of four cores.** In five overloads of drawn workloads, one run each, they had 1.6 to 2 times the frames and 1.6 to 1.9 times the Raft batches of `3d387ffe`, and in three of them took 13 to 15% more CPU for a booking. On the slowest machine the sockets' thread waited for a core half of the time. Other changes were in those runs too. Such machines keep to the cycle.
 - Short time slices and a core for each of the other threads gained nothing in cycles, and nothing sure beside free loops.
 
 ## What it costs, and what is not known

@@ -23,6 +23,9 @@ final class CoreShortage {
     /// The nodes of a cluster on one machine all leave their beats at once, and their callers get more to do too.
     private static final double WEIGHT_OF_A_SHARED_LOAD = 1.5;
 
+    /// On a smaller machine the core that free loops take is one that the sockets and the API need.
+    private static final int LEAST_CORES_FOR_FREE_LOOPS = 8;
+
     private double shortage = 1;
 
     private CoreShortage() {}
@@ -31,7 +34,9 @@ final class CoreShortage {
     static void watchOwnMachine(NettyLoops loops, DoubleConsumer forPackets) {
         CoreShortage ofAll = new CoreShortage();
         CoreShortage ofTheUnstolen = new CoreShortage();
-        loops.useSpareCores();
+        if (Runtime.getRuntime().availableProcessors() >= LEAST_CORES_FOR_FREE_LOOPS) {
+            loops.useSpareCores();
+        }
         watch(load -> {
             loops.setCoreShortage(ofAll.after(load));
             forPackets.accept(ofTheUnstolen.after(load / (1 - loops.network().stolenShare())));
