@@ -2,7 +2,7 @@ package io.landfall.core.runtime;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.ByteArrayOutputStream;
+import io.landfall.core.wire.Encoder;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
@@ -15,11 +15,11 @@ final class HeldRows {
 
     /// Empty if there are none.
     byte[] read(GroupRows.View saved) {
-        ByteArrayOutputStream all = new ByteArrayOutputStream();
+        Encoder all = new Encoder();
         for (count = 0; saved.get(GroupRows.Table.STATE, key(count)) instanceof byte[] row; count++) {
-            all.writeBytes(row);
+            all.raw(row, 0, row.length);
         }
-        return all.toByteArray();
+        return all.toArray();
     }
 
     /// No old row is left, so none keeps a value that an erasure would miss.
