@@ -29,3 +29,8 @@ What do a lost zone, and a second failure while a node catches up, now cost five
 On one machine the benchmark takes the nodes' cores just when it overloads them, so it cannot tell. Seven clusters of five 4-core machines, each with one generator, take three workloads each.
 
 **The question that followed.** Three of the first seven committed less in the overload than with `3d387ffe`. Which change lost that?
+
+## The last sitting
+
+**The question.** Does the finished build reach its targets, in three turns with `3d387ffe` on the same machines?
+Three clusters of five 8-core machines take one case each: the peak with a robbed machine, half the peak, and a lost zone. A fourth has 25 machines of 2 cores.
