@@ -20,7 +20,8 @@
 | It doubles only under 30 ms of delay, by at most four credits for each sample, and not within a second of a cut | See what failed |
 | It goes by commits or by reads, whichever are later | Many prompt reads hid a queue of commits |
 | A node's share is its pool less the calls that wait at its door, and at least a quarter. A client's window is the harmonic mean of what each node's share allows | The excess then waits in the client, where it holds no turns |
-| While a flood waits at the door beside a modest tenant, the aim is 80 ms | The modest one passes the door, but not the queue inside |
+| The aim falls to 60 ms as the share of submits that meet a rival rises from 5% to 25% | Those give no sample, and a longer queue multiplies them. See [the lock thrashing](#the-longer-aim-made-contended-traffic-thrash) |
+| While a flood waits at the door beside a modest tenant, the aim is 60 ms too | The modest one passes the door, but not the queue inside |
 | A first call counts as a baseline only up to 400 ms | A cold node took 1.9 s for distance, and then reviewed its pool once a second |
 
 The Python and Node.js clients did not change. Each calls one node, and follows its share.
@@ -59,6 +60,19 @@ In the simulator, 10,000 callers meet five slow nodes that have all restarted. T
 
 The last was left out since it would slow a new node's first imports, and refuse a burst to a dead collection there. It is the next thing to try.
 
+## The longer aim made contended traffic thrash
+
+Drawn workloads on five 4-core machines showed it, in turn with the first pool. Seed 884205 deletes a few of 32,000 keys in each booking, blindly. Offered three times its ceiling, it committed 33,000 and 37,000 a second with the first pool, and 16,000 and 23,000 with the longer aim. Another workload lost about a sixth.
+The doors were nearly empty, and each node had an idle core. Conflicts grow with the square of the transactions under way, and those that meet a rival give no sample, so the pool saw only the lucky ones. The first pool's floor had followed the rate down, which happens to be right for this.
+
+| That seed on six cores of a very busy machine, for 28 s, one run each | Committed | Attempts lost |
+| --- | --- | --- |
+| The first pool | 234,000 | 3,432 |
+| The longer aim | 183,000 | 13,743 |
+| An aim that falls to 60 ms between 10% and 30% of submits with a rival | 220,000 | 3,017 |
+
+The range was then moved to 5% and 25% by argument, since the workload that lost a sixth had about 20%. The headline has 2 to 9% on five machines, and about 12% on 25 cold ones, whose aim it will therefore shorten.
+
 ## What it costs
 
 - In an overload, calls queue for about 250 ms inside, where they queued for 120. A key that is read and then written serves fewer meanwhile. On nodes whose cores are full, aims of 60, 120, 180 and 250 ms all gave 21,500 to 22,600 a second, so there the longer queue buys nothing.
@@ -73,6 +87,8 @@ The last was left out since it would slow a new node's first imports, and refuse
 
 ## Left
 
+- The share of rivals only shortens the aim. If the other calls stay prompt, those that wait for each other's keys are still let in without bound, since they look like the line of one saturated key.
+- Drawn workloads on cold 4-core machines do not all carry 90% of their ceiling within 15 s, nor 80% of it in a surge, with this pool or the first.
 - A turn and a pass last 200 ms, however slow the cluster is. A cold one still loses many.
 - A client's calls still cease to count after a time alone. Only the small shares of a silent cell bound that.
 - The baseline is learned while a node has under 30 calls open. On a large cluster it then takes other nodes' queues for distance.

@@ -7,4 +7,4 @@
 **Fix.** A pool shrinks only for a delay that costs turns, and once for each round of calls. A node asks for fewer calls while some wait, and the Java client goes by the fullest nodes.
 An overload's queue is about twice as long for it. [The design](../credit-bound.md) has the figures, and what else was tried.
 
-**Tests.** `NodeShareTest`, and in `DoorTest`: `callsThatTakeLongHoweverFewTheyAreDoNotShrinkThePool`, `oneStallDoesNotTakeThePoolToItsLeastSize`, `manyPromptReadsDoNotHideAQueueOfCommits` and `whileCallsWaitClientsAreAskedForFewerButAModestOneIsNot`.
+**Tests.** `NodeShareTest`, and in `DoorTest`: `callsThatTakeLongHoweverFewTheyAreDoNotShrinkThePool`, `oneStallDoesNotTakeThePoolToItsLeastSize`, `theQueueIsKeptShortWhileManySubmitsMeetARival`, `manyPromptReadsDoNotHideAQueueOfCommits` and `whileCallsWaitClientsAreAskedForFewerButAModestOneIsNot`.

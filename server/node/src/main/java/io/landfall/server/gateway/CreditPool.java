@@ -17,7 +17,14 @@ final class CreditPool {
     /// leaves of it, and at least half.
     static final long LATE_NANOS = MILLISECONDS.toNanos(250);
 
-    private static final long CROWDED_AIM_NANOS = MILLISECONDS.toNanos(80);
+    /// The aim while a queue does harm: to a modest tenant, or to transactions that keep their keys while they queue.
+    private static final long SHORT_AIM_NANOS = MILLISECONDS.toNanos(60);
+
+    /// Shares of the submits that met a rival, between which the aim falls to the short one. Conflicts grow with the
+    /// square of the transactions under way, and past about a quarter each further one lowers the rate.
+    private static final double FEW_HINDERED = 0.05;
+
+    private static final double MANY_HINDERED = 0.25;
 
     /// Under this delay it may double in one review, unless it has just been cut. A longer one may be the start of a
     /// long queue.
@@ -109,6 +116,9 @@ final class CreditPool {
     /// Fading, so that it is their rate times [#AVERAGED_NANOS].
     private double lentLately;
 
+    private double submitsLately;
+    private double timedLately;
+
     // Since the last review.
     private long reviewedNanos;
     private int peak;
@@ -189,6 +199,11 @@ final class CreditPool {
         return batch;
     }
 
+    /// Counts every submit that ends, whether or not it gave a sample.
+    void countSubmit() {
+        submitsLately++;
+    }
+
     /// Takes in a call that waited for no key.
     void observe(Door.Path path, long startedNanos, long tookNanos, long delayNanos) {
         Samples samples = path == Door.Path.READ ? reads : commits;
@@ -215,7 +230,10 @@ final class CreditPool {
     /// Without samples it grows only to its first size, since reads of a cache, large values and resent batches give
     /// none.
     private void review(long nowNanos) {
-        lentLately *= Math.exp((reviewedNanos - nowNanos) / AVERAGED_NANOS);
+        double fading = Math.exp((reviewedNanos - nowNanos) / AVERAGED_NANOS);
+        lentLately *= fading;
+        submitsLately *= fading;
+        timedLately = (timedLately + commits.count) * fading;
         double first = FIRST_SIZE + lent();
         double next;
         // It falls slowly. Answers come in bursts, and a few that went round a queue would let all in it lapse.
@@ -239,14 +257,21 @@ final class CreditPool {
         double needed = Math.max(first, HEADROOM * peak);
         hasSlack = next >= needed;
         size = (int) Math.min(mostSize, Math.max(Math.min(next, needed), LEAST_SIZE + lent()));
-        long mostAimNanos = nowNanos - crowdedNanos < SILENCE_NANOS
-                ? CROWDED_AIM_NANOS
-                : Math.max(LATE_NANOS - baselineNanos, LATE_NANOS / 2);
-        aimNanos = mostAimNanos * Math.min(1, Math.sqrt((double) AMPLE_SIZE / size));
+        aimNanos = aim(nowNanos);
         reviewedNanos = nowNanos;
         peak = used();
         reads = new Samples();
         commits = new Samples();
+    }
+
+    private double aim(long nowNanos) {
+        double longNanos = Math.max(LATE_NANOS - baselineNanos, LATE_NANOS / 2)
+                * Math.min(1, Math.sqrt((double) AMPLE_SIZE / size));
+        double hindered = submitsLately < 1 ? 0 : 1 - timedLately / submitsLately;
+        double harm = nowNanos - crowdedNanos < SILENCE_NANOS
+                ? 1
+                : Math.clamp((hindered - FEW_HINDERED) / (MANY_HINDERED - FEW_HINDERED), 0, 1);
+        return Math.min(longNanos, longNanos + harm * (SHORT_AIM_NANOS - longNanos));
     }
 
     /// Calls that began before the last cut say nothing of its effect. Cutting for each of them would take the pool to

@@ -81,6 +81,9 @@ public final class Door {
         /// Equal for calls that need the same collections.
         protected abstract Object groups();
 
+        /// Whether it tries to commit.
+        protected abstract boolean isSubmit();
+
         public final long waitedNanos() {
             return startedNanos - arrivedNanos;
         }
@@ -229,6 +232,9 @@ public final class Door {
         for (int i = 0; i < entrant.cells.length; i++) {
             Cell cell = cell(entrant.cells[i], nowNanos);
             cell.pool.giveBack(entrant.batches[i], entrant.credits, loan, nowNanos);
+            if (entrant.isSubmit()) {
+                cell.pool.countSubmit();
+            }
             advance(cell, nowNanos);
         }
     }

@@ -3,6 +3,7 @@ package io.landfall.server.gateway;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.landfall.api.Call;
@@ -61,6 +62,11 @@ class DoorTest {
         }
 
         @Override
+        protected boolean isSubmit() {
+            return areSubmits;
+        }
+
+        @Override
         protected void waited(boolean admitted) {
             assertThat(started || refused).as("told twice").isFalse();
             started = admitted;
@@ -83,6 +89,7 @@ class DoorTest {
     private long nowNanos;
     private long order;
     private String nextGroups = "usual";
+    private boolean areSubmits;
     private long busyUntilNanos;
 
     private final Loop loop = new Loop() {
@@ -466,6 +473,51 @@ class DoorTest {
         }
         pass(2_000);
         assertThat(modest.subList(50, 200)).allMatch(call -> call.delayMillis >= 0 && call.delayMillis < 150);
+    }
+
+    /// See "Past its ceiling" among the known issues. Nine calls in ten wait for a key, the longer the more are open,
+    /// and so give no sample. The tenth is prompt, and makes the others look parked.
+    @Test
+    void knownIssueCallsThatWaitForEachOthersKeysAreLetInWithoutBound() {
+        int[] open = {0};
+        for (int i = 0; i < 50_000; i++) {
+            boolean hasRival = i % 10 > 0;
+            var _ = new Caller(GREEDY, OWN, Work.NEW, 0, 10_000, call -> {
+                if (hasRival) {
+                    loop.schedule(++open[0] * MS, () -> {
+                        open[0]--;
+                        door.leave(call, nowNanos);
+                    });
+                } else {
+                    call.commitAfter(10 * MS, 0);
+                }
+            });
+            passNanos(MS / 5);
+        }
+        assertThatThrownBy(() -> assertThat(open[0]).isLessThan(8 * FIRST)).isInstanceOf(AssertionError.class);
+    }
+
+    @Test
+    void theQueueIsKeptShortWhileManySubmitsMeetARival() {
+        areSubmits = true;
+        List<Caller> calls = new ArrayList<>();
+        Random random = new Random(1);
+        for (int i = 0; i < 3_000 * 15; i++) {
+            calls.add(new Caller(GREEDY, OWN, Work.NEW, 0, 10_000, call -> {
+                if (random.nextBoolean()) {
+                    loop.schedule(serve(1_000), () -> door.leave(call, nowNanos));
+                } else {
+                    call.commitAfter(serve(1_000), 0);
+                }
+            }));
+            passNanos(MS / 3);
+        }
+        assertThat(calls.stream()
+                        .skip(15_000)
+                        .mapToLong(call -> call.delayMillis)
+                        .max()
+                        .orElseThrow())
+                .isBetween(30L, 100L);
     }
 
     /// Calls take 100 ms. Those that a stall has held up end over the next second and a half.
