@@ -73,8 +73,19 @@ The doors were nearly empty, and each node had an idle core. Conflicts grow with
 
 The range was then moved to 5% and 25% by argument, since the workload that lost a sixth had about 20%. The headline has 2 to 9% on five machines, and about 12% on 25 cold ones, whose aim it will therefore shorten.
 
+On the 4-core machines the range of 10% to 30% gave back most of the loss, but not all. These are thousands of commits a second in the surge, one run each. The build with the first pool is older in other ways too.
+
+| Workload | The first pool | The longer aim | The aim that falls |
+| --- | --- | --- | --- |
+| Seed 884205, on two sets of machines | 32, 45 | 16, 23 | 31, 38 |
+| A second, on two sets | 42, 44 | 34, 45 | 36, 45 |
+| A third | 34 | 16 | 22 |
+
+Twenty-five small machines committed 23,900 a second with it, and stayed under 12,000 for their first 20 s. The range of 5% to 25% had not been timed when this was written.
+
 ## What it costs
 
+- Contended traffic in an overload commits up to a third less than with the first pool, as that table shows.
 - In an overload, calls queue for about 250 ms inside, where they queued for 120. A key that is read and then written serves fewer meanwhile. On nodes whose cores are full, aims of 60, 120, 180 and 250 ms all gave 21,500 to 22,600 a second, so there the longer queue buys nothing.
 - If nearly all of a node's calls go to a collection that cannot commit, they get one pool and then 40 starts a second. The rest are refused after a second. That node's share is then tiny, which slows its clients' other calls until one of them has been answered there.
 
