@@ -73,7 +73,7 @@ With 4 and then 12 busy programs on its core, the node was then shunned once, an
 
 - **The tests still need `--steady-leaders`.** Six of their classes passed twice without it, on three cores of a busy host. But in the run whose logs we read, one node was given up as silent and another was shunned as late.
 - **Two ways remain in which an overload moves leaders.** With drawn workloads on five machines, nodes were shunned as late in 4 of 7 runs of `3d387ffe`, and in none of 21 since. But in one a node was shunned for a slow store, whose measure includes its backlog.
-  In another a cold leader stepped down from some groups, saying that its disk had stalled, while the disk was busy for a sixth of the time. That is `LeaderFitness.mustStepDown`, after 2.5 s in which its log had a backlog or finished no write. We did not find which, or why.
+  In another a cold leader stepped down from some groups, saying that its disk had stalled, while the disk was busy for a sixth of the time. That is `LeaderFitness.mustStepDown`, after 2.5 s in which its log had a backlog or finished no write. It was [probably a late checkpoint](bugs/late-checkpoint-deposes-a-leader.md).
 - A collection or a host that stops a whole process for 250 ms still costs it its leaders. Nothing tells that from a freeze.
 - Of two machines that lose their CPU alike, at most one steps back, unless they are so starved that even their probes are late.
 - A machine that is only slower than its peers is never shunned. That is the directory's business.

@@ -52,6 +52,18 @@ One node was paused for 20 s at 4,000 a second, on one host that was otherwise b
 
 On machines at 30,000 a second, with `7c0a8c43`, one node was paused for 12 s and two were cut off 4 s after its return. **Nothing committed for 4 s, which is no better than before.** We did not find out where those seconds went.
 
+That run's logs, read later, show that the elections were quick. The first new leaders came 30 ms after the old were found silent. Four shards were then taken over within 0.3 s, but `ledger/0` only after 2 s, and transactions waited as long for the log of `ledger/2`, whose leader had not changed. Two shards changed hands nearly 3 s after the cut.
+
+The simulator shows two ways to lose such seconds. We have not shown that either happened on the machines, and neither is mended.
+
+| Scene, after 12 s away | Every group commits again after | Why |
+| --- | --- | --- |
+| 20 groups, 2 ms apart, cut when the node is level | 0.4 s | The elections |
+| The same, cut 0.5 or 1 s after its return, on three seeds | 1.4 to 1.6 s | Some groups are fed nothing for a second. In the one that we traced, the new leader took the node to hold entry 238, and fed it from there, though it held 237. The guess was corrected within a tick. But `LogCatchUp` forgets a message only when it is acknowledged, so the refused one kept the window shut until `TimeoutTicks.RESEND` |
+| One group lacks 300 MB, 30 ms apart | Over 4.5 s | A group gets one full message in each tick unless all are acknowledged, which is 20 MB a second |
+
+The fix to try first is to forget a feed's messages when the follower refuses one. `CatchUpPaceTest.knownIssueASecondFailureStopsCommitsForLongerWhileANodeCatchesUp` has the second scene, and is expected to fail.
+
 No pace can close that window, since the entries must reach the node before it counts. The window has shrunk from three times the absence to about half of it or less.
 
 ## What failed
@@ -71,7 +83,7 @@ No pace can close that window, since the entries must reach the node before it c
 
 **The first read of the log.** The first two seconds after a heal are still the worst. The readers then spend up to a core in `pread`, before much is sent, since a node's own groups lie all over what it missed. On one host, 400 MB cost 1.1 s more when they went into memory that had never been used.
 
-**A slow machine leads as much as a fast one,** and with three left it sets the rate. Its busy share over its load is no measure of its speed: a loop with less work takes smaller turns and stays nearly as busy, so a node that was relieved would look slower still. That needs the CPU time of a fixed piece of work in each report, and was not built.
+**A slow machine leads as much as a fast one,** and with three left it sets the rate. Its busy share over its load is no measure of its speed: a loop with less work takes smaller turns and stays nearly as busy, so a node that was relieved would look slower still. That needs the CPU time of a fixed piece of work in each report, and was not built. `LeaderPlannerTest.knownIssueAFullNodeThatShowsNoStealKeepsItsShare` is expected to fail.
 
 **Homes are given back only within one term of the directory,** and only once the node has reported. The directory itself goes home after 3 s. We take it that a lost report is why one node got back half of its groups in the last run. The weighings made up for it from 25 s on.
 

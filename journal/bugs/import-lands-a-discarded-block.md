@@ -13,4 +13,5 @@ We first meant to compare fingerprints, but a collection's share of a joint has 
 
 **What is left.** A collection records no term with a change. So in the mirrored case, in which the shard's best copy holds the discarded block, the keys are right but the outcome has the first run's result and fingerprint.
 
-**Test.** `ForgottenConvoyTest.anOutcomeOfALaterTermMayBeOfOtherWrites`.
+**Tests.** `ForgottenConvoyTest.anOutcomeOfALaterTermMayBeOfOtherWrites`. The mirrored case is `knownIssueAShardsDiscardedBlockLandsIfItsTransactionRanAgainAtTheSameRevisions`, which is expected to fail.
+It shows only that the block lands, since the files of a second run are the same as those of the first. A fix needs a term with each change, or must doubt every such block.

@@ -1,6 +1,7 @@
 package io.landfall.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.api.BackupCatalog;
 import io.landfall.core.ledger.BeginRecord;
@@ -80,6 +81,20 @@ class ForgottenConvoyTest {
         applied(SHARD, Copy.COMPLETE, "x b7");
 
         assertFates("doubt");
+    }
+
+    /// See "`import --allow-missing` can give a transaction the result of a run that was discarded" among the known
+    /// issues. It mirrors the case above: the shard holds the first run of `x`, and the collections have applied a
+    /// second, in a later term. Their files have no term for a change, so nothing here can say that.
+    @Test
+    void knownIssueAShardsDiscardedBlockLandsIfItsTransactionRanAgainAtTheSameRevisions() throws IOException {
+        holding(SHARD, "x a5 b7");
+        applied(A, Copy.COMPLETE, "x a5");
+        applied(B, Copy.COMPLETE, "x b7");
+
+        assertThatThrownBy(() -> assertFates("doubt"))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("lands");
     }
 
     @Test

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summingDouble;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.core.directory.Catalog.Group;
 import io.landfall.core.message.ToDirectory.Report.Condition;
@@ -242,6 +243,25 @@ class LeaderPlannerTest {
         int moves = fleet.homeChanges;
         fleet.runMinutes(10);
         assertThat(fleet.homeChanges).isEqualTo(moves);
+    }
+
+    /// See "A machine whose CPU is slower than its peers'" among the known issues. It is the scene above, but node 0
+    /// shows no steal. Its reports say only that it is full, while its peers have room.
+    @Test
+    void knownIssueAFullNodeThatShowsNoStealKeepsItsShare() {
+        Fleet fleet = fleet(5, 20);
+        offer(fleet, 50_000);
+        fleet.afterEachPeriod = () -> IntStream.range(0, 5).forEach(node -> {
+            int busy = Math.min(100, busyPercent(fleet, node));
+            fleet.conditions.put(node, new Condition(busy == 100, false, busy));
+            fleet.vitals.put(node, new Vitals(LOOPS, 0, busy, List.of(), false, 0, 0, 0));
+        });
+        fleet.runMinutes(30);
+        assertThat(IntStream.range(1, 5)).as("the scene").allMatch(node -> busyPercent(fleet, node) < 70);
+
+        int busy = busyPercent(fleet, 0);
+
+        assertThatThrownBy(() -> assertThat(busy).isLessThan(100)).isInstanceOf(AssertionError.class);
     }
 
     /// Following takes a sound node 15% of its time, and an even share of the leading 40%. Node 0 is half as

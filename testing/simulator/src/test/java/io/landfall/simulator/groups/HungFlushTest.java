@@ -46,6 +46,30 @@ class HungFlushTest {
         cluster.awaitConvergence();
     }
 
+    /// See "An overload can still move leaders" among the known issues. The leader's log is as quick as any, and its
+    /// checkpoint is only a few seconds late, as when its store is short of CPU.
+    @Test
+    void knownIssueALeaderWhoseCheckpointIsLateStepsDownAsIfItsDiskHadStalled() {
+        Cluster cluster = new Cluster(1, 1, RaftSettings.defaults().forHeap(HEAP_BYTES));
+        Cluster.FOUNDERS.forEach(node -> cluster.machine(node).configure(2, 1 << 20));
+        cluster.bootAll().awaitConvergence();
+        SharedLog log = cluster.machine(0).process().log();
+        CompletableFuture<Void> late = new CompletableFuture<>();
+        cluster.flushesWaitFor.put(0, late);
+        cluster.depth = 4;
+        cluster.extraEntryBytes = 100_000;
+        cluster.await("the log is as long as it may be", Duration.ofMinutes(1), () -> log.end() > 16 << 20);
+        cluster.extraEntryBytes = 0;
+        cluster.world.runFor(Duration.ofSeconds(4));
+        late.complete(null);
+        cluster.awaitConvergence();
+        assertThat(cluster.count("stalls")).as("the scene").isZero();
+
+        long steppedDown = cluster.count("disks_stalled");
+
+        assertThatThrownBy(() -> assertThat(steppedDown).isZero()).isInstanceOf(AssertionError.class);
+    }
+
     @Test
     void logsThatAreFarLongerThanTheHeapAreReplayedInPieces() {
         Cluster cluster = new Cluster(1, 3, RaftSettings.defaults());
