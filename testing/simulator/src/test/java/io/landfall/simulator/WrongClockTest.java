@@ -1,6 +1,7 @@
 package io.landfall.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import io.landfall.api.Answer;
@@ -96,6 +97,24 @@ class WrongClockTest {
 
         assertThat(steps).isNotEmpty();
         assertThat(steps.getFirst()).isCloseTo(beforeMillis, within(2_000L));
+    }
+
+    /// See "`audit` and `undo --label` do not notice every step of the clock" among the known issues.
+    @Test
+    void knownIssueNoNodeTellsOfAStepBackThatAllTookWhileTheyWereDown() {
+        long beforeMillis = cluster.host(2).nodeService().agreedMillis();
+        cluster.members().forEach(host -> host.machine.crash());
+        cluster.members().forEach(host -> host.machine.skewClocks(-10 * MINUTE_MICROS, 1));
+        cluster.members().forEach(Host::start);
+        List<Long> steps = new ArrayList<>();
+        for (Host host : cluster.members()) {
+            assertThat(world.runUntil(host::isUp, Duration.ofSeconds(20))).isTrue();
+            ((Node) host.nodeService()).whenClockGoesBack(steps::add);
+        }
+        world.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.host(2).nodeService().agreedMillis()).isLessThan(beforeMillis - MINUTE_MICROS / 1_000);
+        assertThatThrownBy(() -> assertThat(steps).isNotEmpty()).isInstanceOf(AssertionError.class);
     }
 
     @Test

@@ -88,6 +88,7 @@ public final class NodeIncarnation {
 
     private final SharedLog log;
     private final Network network;
+    private final long replayedEnd;
 
     private final AtomicLong highestHeardOf = new AtomicLong();
 
@@ -111,6 +112,7 @@ public final class NodeIncarnation {
             RandomGenerator random) {
         this.log = log;
         this.network = network;
+        replayedEnd = log.end();
 
         long last = saved.run;
         // A note for an earlier run than the log's last was left on this machine while the disk ran on another.
@@ -173,9 +175,9 @@ public final class NodeIncarnation {
     }
 
     /// Stops the node if a peer remembers more of this run's log than there is. Without its note, the next process
-    /// begins a new run.
-    public void requireNotBehind(LogMark remembered) {
-        if (remembered.isBeyond(mark())) {
+    /// begins a new run. What this process has logged cannot make up for what an earlier one had.
+    public void requireNotBehind(LogMark remembered, boolean isOfEarlierProcess) {
+        if (remembered.isBeyond(isOfEarlierProcess ? new LogMark(current(), replayedEnd) : mark())) {
             log.stopVouching();
             throw Halt.because(
                     "a peer remembers more of its log than it has, so its machine was restored from a snapshot. Start"

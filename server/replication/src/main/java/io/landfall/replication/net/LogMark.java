@@ -10,6 +10,11 @@ import org.jspecify.annotations.Nullable;
 public record LogMark(long run, long end) {
     private static final int BYTES = 2 * Long.BYTES;
 
+    public interface Judge {
+        /// @param isOfEarlierProcess true only if this process cannot have told it
+        void judge(LogMark remembered, boolean isOfEarlierProcess);
+    }
+
     public boolean isBeyond(LogMark other) {
         return run == other.run && end > other.end;
     }
