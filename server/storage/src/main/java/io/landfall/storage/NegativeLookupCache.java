@@ -211,13 +211,6 @@ final class NegativeLookupCache implements Runnable {
         return known;
     }
 
-    /// For a lookup off the loop that found nothing.
-    void missed(int group) {
-        if (byGroup.get(group) instanceof Known known) {
-            known.missed();
-        }
-    }
-
     /// Call on the group's writing thread, before these changes can be read.
     void tell(KeyPrefix prefix, EncodedRows write) {
         Known known = byGroup.get(prefix.group());

@@ -346,10 +346,9 @@ class RocksStoreTest {
         assertThat(store.glimpse(1, scattered(0), () -> false)).isEqualTo(Store.Glimpse.UNKNOWN);
         assertThat(store.glimpse(1, bytes("never"), () -> false)).isEqualTo(Store.Glimpse.UNKNOWN);
 
-        store.lookUp(IntStream.range(0, NegativeLookupCache.WORTH_A_FILTER)
-                        .mapToObj(i -> lookup(1, "new " + i))
-                        .toList())
-                .join();
+        for (int i = 0; i < NegativeLookupCache.WORTH_A_FILTER; i++) {
+            store.glimpse(1, bytes("new " + i), () -> false);
+        }
         while (!store.rulesOut(1, bytes("never"))) {
             Thread.sleep(1);
         }
