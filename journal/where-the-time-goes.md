@@ -125,7 +125,7 @@ The smallest remedy may be not to gather a cell over several machines while its 
 
 ## One machine, in turn with 0.2.0
 
-Three runs each on 32 cores, at `465ac733`, with the commands in [the figures](../docs/performance.md#one-machine). The host was busy.
+Three runs each on 32 cores, at `465ac733`, with the commands in [the figures](earlier-figures.md#the-page-of-figures-at-9a171f4d). The host was busy.
 
 | Rate | Build | p50 | p99 | Shed | Steal |
 | --- | --- | --- | --- | --- | --- |
